@@ -216,6 +216,8 @@
           </systemPropertyVariables>
           <environmentVariables>
             <FENCELINE_PYTHON_ENVIRONMENT>${maven.multiModuleProjectDirectory}/.env</FENCELINE_PYTHON_ENVIRONMENT>
+            <!-- A machine with bubblewrap still confines Java plug-ins. -->
+            <FENCELINE_REQUIRE_SANDBOX>0</FENCELINE_REQUIRE_SANDBOX>
           </environmentVariables>
         </configuration>
       </plugin>

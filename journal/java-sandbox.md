@@ -10,7 +10,7 @@ A Java plug-in's process had the worker's files, secret and network, and only th
 
 | choice | alternative | why |
 |---|---|---|
-| A node without a working sandbox runs the child unconfined, and warns | Refusing, as for Python | Plug-ins of 0.5.0 must keep working on macOS and in Docker's default profile. `FENCELINE_REQUIRE_SANDBOX` selects the refusal |
+| A node without a working sandbox runs the child unconfined, and warns | Refusing, as for Python | Plug-ins of 0.5.0 must keep working on macOS and in Docker's default profile. `FENCELINE_REQUIRE_SANDBOX` selects the refusal. Release 0.7.0 [reversed this](bugs/bug-java-plugins-run-unconfined-by-default.md) |
 | One empty run decides that for the node's lifetime | Falling back whenever a start fails | A kill or a full process table would silently remove the barrier |
 | The child installs its seccomp filter through the foreign function API | bubblewrap's `--seccomp` | That takes a file descriptor, which a Java parent cannot pass, and its filter would have to allow `execve` |
 | Whole library directories | A list of files, as for Python | Each distribution's JDK links other libraries |

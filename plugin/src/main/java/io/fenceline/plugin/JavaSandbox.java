@@ -22,8 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts {@link PluginHost}s, under {@link Bubblewrap} if this host allows it. A confined one sees
- * only the JDK, the system's libraries and its own classes. Thread-safe.
+ * Starts {@link PluginHost}s, under {@link Bubblewrap} unless this host lacks it and its operator
+ * accepts that. A confined one sees only the JDK, the system's libraries and its own classes.
+ * Thread-safe.
  *
  * <p>Invariant: once a confined process has run, no later one is unconfined.
  */
@@ -31,9 +32,7 @@ final class JavaSandbox {
   static final String REQUIREMENT_VARIABLE = "FENCELINE_REQUIRE_SANDBOX";
   static final int HEAP_MEBIBYTES = 256;
   static final JavaSandbox SHARED =
-      new JavaSandbox(
-          Bubblewrap.findExecutable(),
-          !System.getenv().getOrDefault(REQUIREMENT_VARIABLE, "").isEmpty());
+      new JavaSandbox(Bubblewrap.findExecutable(), isRequired(System.getenv()));
 
   private static final long PROBE_TIMEOUT_SECONDS = 120;
   private static final int MAX_ERROR_BYTES = 2_000;
@@ -65,6 +64,10 @@ final class JavaSandbox {
     this.isRequired = isRequired;
   }
 
+  static boolean isRequired(Map<String, String> environment) {
+    return !"0".equals(environment.get(REQUIREMENT_VARIABLE));
+  }
+
   Process startHost() throws IOException {
     ProcessBuilder builder = canConfine() ? createConfinedBuilder() : createUnconfinedBuilder();
     return Bubblewrap.launchProcess(builder.redirectError(ProcessBuilder.Redirect.INHERIT));
@@ -76,8 +79,8 @@ final class JavaSandbox {
       if (failure.isPresent() && isRequired) {
         throw new FencelineException(
             ErrorCode.OPERATOR_FAILED,
-            "%s is set, but this node cannot confine Java plug-ins: %s"
-                .formatted(REQUIREMENT_VARIABLE, failure.get()));
+            "This node cannot confine Java plug-ins: %s. Install bubblewrap and allow user namespaces. To run plug-ins with the access of the node's user instead, start the workers and gateways with %s=0"
+                .formatted(failure.get(), REQUIREMENT_VARIABLE));
       }
       failure.ifPresent(reason ->
           System.getLogger(JavaSandbox.class.getName())

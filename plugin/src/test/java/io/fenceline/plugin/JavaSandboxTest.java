@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -72,6 +74,15 @@ class JavaSandboxTest {
     assertThat(callUnverifiedOperator(new JavaSandbox(executable, false), 4)).containsExactly(8);
     assertThatThrownBy(new JavaSandbox(executable, true)::startHost)
         .hasMessageContaining(JavaSandbox.REQUIREMENT_VARIABLE);
+  }
+
+  @Test
+  void isRequiredUnlessTheOperatorTurnsThatOff() {
+    assertThat(JavaSandbox.isRequired(Map.of())).isTrue();
+    for (String value : List.of("", "1", "0")) {
+      assertThat(JavaSandbox.isRequired(Map.of(JavaSandbox.REQUIREMENT_VARIABLE, value)))
+          .isEqualTo(!value.equals("0"));
+    }
   }
 
   private double[] callUnverifiedOperator(JavaSandbox sandbox, double... values)

@@ -1,10 +1,15 @@
 package io.fenceline.gateway.access;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.flow.FlowDefinition;
@@ -13,16 +18,23 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteFilter;
 import io.fenceline.protocol.catalog.Author;
+import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetAccess;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -33,6 +45,8 @@ import java.util.stream.Collectors;
 public final class DatasetGuard implements RouteFilter {
   private final CatalogClient catalog;
   private final AccessCache recentAccess;
+  private final Cache<ContentHash, Set<String>> sourceNamesByFlowId =
+      Caffeine.newBuilder().maximumSize(10_000).build();
 
   public DatasetGuard(CatalogClient catalog) {
     this.catalog = catalog;
@@ -69,6 +83,46 @@ public final class DatasetGuard implements RouteFilter {
     recentAccess
         .loadAccess(name)
         .ifPresent(access -> access.checkWriter(createAuthor(call, false)));
+  }
+
+  /**
+   * Applies {@code --private} to a request that has no commit which would. Fails if the dataset
+   * does not exist, because a later request would create it public.
+   */
+  public static void makePrivate(CatalogClient catalog, Author author, String name) {
+    DatasetAccess access =
+        catalog
+            .find(new CatalogQuery.GetAccess(name))
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "There are no rows, so dataset '%s' was not created, and --private cannot take effect. Pass --private to the first import that has rows, or to `feed send`"
+                        .formatted(name)));
+    if (!access.isPrivate()) {
+      catalog.call(
+          new CatalogCommand.ChangeAccess(
+              name, author, null, true, List.of(), List.of(), List.of()));
+    }
+  }
+
+  /**
+   * Returns a test of whether {@code user} may read the results of a run. It reads the grants once,
+   * at its first use. Not thread-safe.
+   */
+  public Predicate<RunStatus> createResultTest(Principal user, Function<RunId, RunSpec> getSpec) {
+    Map<Principal, Set<String>> unreadableNames = new HashMap<>();
+    return run -> {
+      Set<String> names = unreadableNames.computeIfAbsent(user, _ -> findUnreadable(user).keySet());
+      return names.isEmpty()
+          || Collections.disjoint(
+              names,
+              sourceNamesByFlowId.get(
+                  run.flowId(), _ -> listSourceNames(getSpec.apply(run.runId()))));
+    };
+  }
+
+  private static Set<String> listSourceNames(RunSpec spec) {
+    return FlowDefinition.decode(spec.flow().definition()).listSourceNames();
   }
 
   /** Refuses a user who may not read the dataset, now and while {@code call} lasts. */
@@ -108,9 +162,7 @@ public final class DatasetGuard implements RouteFilter {
     if (user.isAdmin()) {
       return () -> {};
     }
-    Future<Set<String>> sourceNames =
-        Futures.startAsync(
-            () -> FlowDefinition.decode(getSpec.get().flow().definition()).listSourceNames());
+    Future<Set<String>> sourceNames = Futures.startAsync(() -> listSourceNames(getSpec.get()));
     Future<Consumer<String>> readCheck = Futures.startAsync(() -> createReadCheck(user));
     return () -> {
       Set<String> names = Futures.await(sourceNames);

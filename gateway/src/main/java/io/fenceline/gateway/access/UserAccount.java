@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * A user as the catalog stores it.
  *
  * @param replacementHashes identify the last requests that replaced the token, oldest first
- * @param tokenEpoch the {@link UserTokenEpochs#current} in which the token was issued
+ * @param tokenEpoch the {@link UserTokenEpochs#current} in which the token was issued, or -1 once a
+ *     renewal of the identity has voided it
  * @param tokenIdentity the cluster's identity when the token was issued, or null before the first
  *     renewal
  */
@@ -33,6 +34,7 @@ record UserAccount(
     long tokenEpoch,
     @Nullable String tokenIdentity) {
   private static final int RETAINED_REPLACEMENT_COUNT = 100;
+  private static final long VOID_EPOCH = -1;
 
   UserAccount {
     replacementHashes = List.copyOf(requireNonNullElse(replacementHashes, List.of()));
@@ -63,6 +65,17 @@ record UserAccount(
     }
     return new UserAccount(
         name, roles, quota, token.computeHash(), token.salt(), hashes, epoch, identity);
+  }
+
+  /** Returns this account with a token that no epoch accepts. */
+  UserAccount withVoidToken() {
+    return new UserAccount(
+        name, roles, quota, tokenHash, tokenSalt, replacementHashes, VOID_EPOCH, tokenIdentity);
+  }
+
+  /** Tells whether only {@code identity}, which no backup has, voids the token. */
+  boolean isVoidedOnlyBy(String identity) {
+    return tokenEpoch != VOID_EPOCH && !identity.equals(tokenIdentity);
   }
 
   /** A restored cluster has no {@code identity}, so only its epochs decide. */

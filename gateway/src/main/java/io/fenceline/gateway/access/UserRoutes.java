@@ -9,6 +9,7 @@ import io.fenceline.client.users.UserApi;
 import io.fenceline.client.users.UserApi.Credential;
 import io.fenceline.client.users.UserApi.User;
 import io.fenceline.client.users.UserRole;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ContentHash;
@@ -28,6 +29,7 @@ import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.catalog.UserTokenEpochs;
 import io.fenceline.transport.ClusterSecret;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +58,10 @@ public final class UserRoutes implements RouteGroup {
   private final UserAccount admin;
   private final TokenAuthenticator authenticator;
   private final UrlSigner urlSigner;
+  private final PeriodicTask voidingTask;
+
+  /** Confined to {@link #voidingTask}. */
+  private boolean hasVoidedTokens;
 
   public UserRoutes(ClusterClients cluster, String adminToken, Predicate<String> ownsPlugin) {
     this.ownsPlugin = ownsPlugin;
@@ -67,7 +73,32 @@ public final class UserRoutes implements RouteGroup {
         new UserAccount("admin", List.of(UserRole.ADMIN), Quota.UNSET, ContentHash.of(adminToken));
     authenticator =
         new TokenAuthenticator(admin, this::listValidAccounts, cluster.node().getTimeSource());
-    urlSigner = new UrlAuthenticator(authenticator, secret, cluster.node().getTimeSource());
+    urlSigner = UrlAuthenticator.create(authenticator, cluster.node());
+    voidingTask = PeriodicTask.start("void-tokens", Duration.ofSeconds(1), this::voidEarlierTokens);
+  }
+
+  @Override
+  public void close() {
+    voidingTask.close();
+  }
+
+  /**
+   * Records a renewal of the identity in the accounts, so that it is part of every later backup.
+   */
+  private void voidEarlierTokens() {
+    if (identity == null || hasVoidedTokens) {
+      return;
+    }
+    boolean isComplete = true;
+    for (RegistryEntry entry : catalog.listEntries(NAMESPACE, "")) {
+      UserAccount account = decodeAccount(entry);
+      if (account.isVoidedOnlyBy(identity)) {
+        isComplete &=
+            VersionedRecords.compareAndSet(
+                catalog, NAMESPACE, entry.key(), account.withVoidToken(), entry.version());
+      }
+    }
+    hasVoidedTokens = isComplete;
   }
 
   public UrlSigner getUrlSigner() {

@@ -108,6 +108,9 @@ public final class ModelRoutes implements RouteGroup {
     if (knownTime != null
         && model instanceof TreeModel ensemble
         && isSealedWithoutNames(name, ensemble, Times.toNanos(knownTime))) {
+      if (request.isPrivate()) {
+        DatasetGuard.makePrivate(context.catalog(), author, name);
+      }
       return new ModelVersion(name, knownTime, treeCount, model.featureCount());
     }
     attachChunks(call.getPrincipal(), name, encoded, knownTime);

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.flows;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.FlowClient;
@@ -10,11 +12,11 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -37,6 +39,7 @@ public final class FlowAliases {
   private static final Logger LOGGER = LoggerFactory.getLogger(FlowAliases.class);
   private static final String ALIASES = "flow-aliases";
   private static final int MAX_MOVE_COUNT = 10_000;
+  private static final int MAX_CACHED_BYTE_COUNT = 4 << 20;
 
   /** The first move also covers all windows before its {@code firstWindow}. */
   public record Move(long version, long firstWindow, long setTime, String user) {}
@@ -50,6 +53,13 @@ public final class FlowAliases {
   public record PendingMove(Move move, @Nullable ContentHash replacedFlowId, long lastWindow) {}
 
   record History(String alias, List<Move> moves, @Nullable PendingMove pendingMove) {}
+
+  /** Each subscriber reads its alias's entry for each window, and shares the decoded moves. */
+  private static final LoadingCache<ByteBuffer, History> HISTORIES =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_BYTE_COUNT)
+          .weigher((ByteBuffer bytes, History _) -> bytes.remaining())
+          .build(FlowAliases::decodeBytes);
 
   private final CatalogClient catalog;
   private final FlowClient flows;
@@ -66,10 +76,25 @@ public final class FlowAliases {
   /**
    * Returns the moves of an alias, oldest first, or fails with {@code NOT_FOUND}.
    *
-   * @param earlierResults results of this method, whose versions are not checked again
+   * @param firstWindow the versions of the moves that end before it are not checked for runs
+   * @param earlierResult a result of this method, whose versions are not checked again
    */
-  public List<Move> getMoves(FlowReference alias, Set<List<Move>> earlierResults) {
-    return readMoves(alias, moves -> earlierResults.contains(moves) ? List.of() : moves);
+  public List<Move> getMoves(FlowReference alias, long firstWindow, List<Move> earlierResult) {
+    return readMoves(
+        alias,
+        moves ->
+            moves.equals(earlierResult)
+                ? List.of()
+                : moves.subList(findMoveIndex(moves, firstWindow), moves.size()));
+  }
+
+  /** Returns the index of the move that covers {@code window}, or 0 if there are no moves. */
+  public static int findMoveIndex(List<Move> moves, long window) {
+    int index = Math.max(0, moves.size() - 1);
+    while (index > 0 && moves.get(index).firstWindow() > window) {
+      index--;
+    }
+    return index;
   }
 
   /**
@@ -200,7 +225,13 @@ public final class FlowAliases {
   }
 
   private static History decodeHistory(RegistryEntry entry) {
-    return VersionedRecords.decode(entry.value(), History.class);
+    return HISTORIES.get(ByteBuffer.wrap(entry.value()));
+  }
+
+  private static History decodeBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.duplicate().get(bytes);
+    return VersionedRecords.decode(bytes, History.class);
   }
 
   private static String createKey(FlowApi.NamedFlow flow, String alias) {

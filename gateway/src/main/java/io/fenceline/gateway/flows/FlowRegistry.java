@@ -352,13 +352,28 @@ public final class FlowRegistry {
         .or(() -> lastStream);
   }
 
-  /** Lists the running live and on-seal runs of a version. */
-  public List<RunStatus> listRunningStreams(NamedFlow flow, ContentHash flowId) {
+  /**
+   * Lists the running live and on-seal runs that a version's owner has submitted under its name.
+   */
+  private List<RunStatus> listRunningStreams(NamedFlow flow, ContentHash flowId) {
+    return listPublishingStreams(flow, flowId).stream()
+        .filter(run -> isSubmittedAs(run, flow))
+        .toList();
+  }
+
+  /** Adds to {@link #listRunningStreams} those that the cluster has started for other flows. */
+  public List<RunStatus> listPublishingStreams(NamedFlow flow, ContentHash flowId) {
     return flows.getFlowState(flowId, new WindowRange(0, 0)).runs().stream()
         .map(RunningRun::status)
-        .filter(run -> isRunningStream(run) && run.owner().equals(flow.owner()))
-        .filter(run -> RunMetadata.decode(run.metadata()).isSubmittedAs(flow.name()))
+        .filter(FlowRegistry::isRunningStream)
+        .filter(run ->
+            isSubmittedAs(run, flow) || RunMetadata.decode(run.metadata()).isStartedByCluster())
         .toList();
+  }
+
+  private static boolean isSubmittedAs(RunStatus run, NamedFlow flow) {
+    return run.owner().equals(flow.owner())
+        && RunMetadata.decode(run.metadata()).isSubmittedAs(flow.name());
   }
 
   private Optional<RunId> findStreamId(String key) {

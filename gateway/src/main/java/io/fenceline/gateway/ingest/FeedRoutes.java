@@ -103,7 +103,8 @@ final class FeedRoutes implements RouteGroup {
             request.sessionId(),
             request.resume(),
             IngestContext.toRepeatRule(spec.selectRepeats(request.repeats())),
-            DatasetGuard.createAuthor(call, request.isPrivate()));
+            // A renewal repeats its first request, and must not undo a later change of access.
+            DatasetGuard.createAuthor(call, request.isPrivate() && !request.resume()));
     legacyRows.recordDatasets();
     ProducerInfo producer = context.catalog().call(command);
     // Only a writer of the dataset has come this far.

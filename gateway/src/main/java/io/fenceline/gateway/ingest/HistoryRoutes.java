@@ -30,7 +30,6 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 
 /** Imports and reverts a dataset's history. */
@@ -85,23 +84,13 @@ final class HistoryRoutes implements RouteGroup {
     if (request.stopStreams()) {
       streams.finishStops(call.getPrincipal(), name, readers);
     }
+    if (request.isPrivate() && result.rowCount() == 0) {
+      DatasetGuard.makePrivate(context.catalog(), author, name);
+    }
     if (request.sparse()) {
       context.catalog().call(new CatalogCommand.MarkSparse(name));
     }
-    // An import without new rows has no commit that would do this.
-    if (request.isPrivate()
-        && result.rowCount() == 0
-        && context
-            .catalog()
-            .find(new CatalogQuery.GetAccess(name))
-            .filter(access -> !access.isPrivate())
-            .isPresent()) {
-      context
-          .catalog()
-          .call(
-              new CatalogCommand.ChangeAccess(
-                  name, author, null, true, List.of(), List.of(), List.of()));
-    }
+
     call.setChangeOutcome(
         result.rowCount() == 0 && !request.sparse() && !request.isPrivate()
             ? null

@@ -9,26 +9,29 @@ import io.fenceline.protocol.gate.Publication;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /** Finds the next windows of an alias for one subscriber, across its moves. Not thread-safe. */
 final class AliasFollower {
   private final FlowClient flows;
-  private final Supplier<List<ResultSource>> versionReader;
+  private final LongFunction<List<ResultSource>> versionReader;
+  private final long firstWindow;
   private List<ResultSource> versions;
 
   /** Contiguous publications of the version that the alias names for them. */
   record Page(ResultSource version, List<Publication> publications) {}
 
-  /** {@code versionReader} returns the alias's versions as they are now, in order of scope. */
-  AliasFollower(FlowClient flows, Supplier<List<ResultSource>> versionReader) {
+  /**
+   * Reads no version that ends before {@code firstWindow}.
+   *
+   * @param versionReader returns the alias's current versions from a window on, in order of scope
+   */
+  AliasFollower(
+      FlowClient flows, LongFunction<List<ResultSource>> versionReader, long firstWindow) {
     this.flows = flows;
     this.versionReader = versionReader;
-    versions = versionReader.get();
-  }
-
-  List<ResultSource> getVersions() {
-    return versions;
+    this.firstWindow = firstWindow;
+    versions = versionReader.apply(firstWindow);
   }
 
   /** Returns the versions without the windows that a default move can still give to another. */
@@ -37,7 +40,7 @@ final class AliasFollower {
       List<ResultSource> polledVersions = versions;
       ResultSource last = versions.getLast();
       long publishedEnd = FlowAliases.findPublishedEnd(flows, last.getFlowId());
-      versions = versionReader.get();
+      versions = versionReader.apply(firstWindow);
       if (versions.equals(polledVersions)) {
         var published = new ArrayList<>(versions);
         published.set(published.size() - 1, last.withScopeEnd(publishedEnd));
@@ -60,7 +63,7 @@ final class AliasFollower {
                 /* includesEvicted= */ true));
     // Read after the windows, so that none is sent that an earlier move has taken from its version.
     List<ResultSource> polledVersions = versions;
-    versions = versionReader.get();
+    versions = versionReader.apply(windows.start());
     if (!versions.equals(polledVersions)) {
       return readPage(windows, Duration.ZERO);
     }

@@ -5,12 +5,14 @@ import io.fenceline.client.results.ResultApi.SubscribeRequest;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.RunMode;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) {
   private static final Instant NO_WINDOW_END = Instant.EPOCH.plusNanos(1);
+  private static final int MAX_RECENT_VERSION_COUNT = 4;
 
   /**
    * The published windows of a source.
@@ -56,7 +59,7 @@ record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) 
     if (!request.startAtLatest() || request.after() != null) {
       return request;
     }
-    Published published = findPublished(call, request.source(), null, request.to());
+    Published published = findLastPublished(call, request.source(), request.to());
     if (published.span().isEmpty()) {
       return request;
     }
@@ -76,10 +79,38 @@ record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) 
         published.reference(), next.findTimeBefore(hasGap ? streamStart : nextWindow - 1));
   }
 
+  /** As {@link #findPublished}, but the span can omit all but an alias's last versions. */
+  private Published findLastPublished(Caller call, String reference, @Nullable Instant to) {
+    Optional<FlowReference> alias = SourceResolver.findAlias(call, reference);
+    long firstWindow = WindowRange.ALL.end() - 1;
+    for (int count = 0; alias.isPresent() && count < MAX_RECENT_VERSION_COUNT; count++) {
+      List<ResultSource> versions =
+          new AliasFollower(
+                  flows, sources.createAliasReader(call, alias.get(), _ -> false), firstWindow)
+              .readPublishedVersions();
+      Published published = describePublished(call, reference, versions, null, to);
+      long scopeStart = versions.getFirst().scope().start();
+      if (!published.span().isEmpty() || scopeStart == WindowRange.ALL.start()) {
+        return published;
+      }
+      firstWindow = scopeStart - 1;
+    }
+    return findPublished(call, reference, null, to);
+  }
+
   private Published findPublished(
       Caller call, String reference, @Nullable Instant from, @Nullable Instant to) {
     List<ResultSource> versions =
         sources.resolvePublishedVersions(call, flows, reference, _ -> false);
+    return describePublished(call, reference, versions, from, to);
+  }
+
+  private Published describePublished(
+      Caller call,
+      String reference,
+      List<ResultSource> versions,
+      @Nullable Instant from,
+      @Nullable Instant to) {
     ResultSource source = versions.getFirst();
     return new Published(
         SourceResolver.findAlias(call, reference).isPresent() ? reference : source.reference(),

@@ -23,14 +23,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Resolves a run id, or {@code [OWNER:]NAME@VERSION}, to {@link ResultSource}s. Thread-safe. */
@@ -65,7 +66,7 @@ final class SourceResolver {
     }
     FlowReference flow = FlowReference.parseOrRefuse(reference, call.getPrincipal().name());
     return FlowReference.isAlias(flow.selector())
-        ? createAliasReader(call, flow, isRead).get()
+        ? createAliasReader(call, flow, isRead).apply(WindowRange.ALL.start())
         : List.of(checkReader(call, loadVersion(flow, WindowRange.ALL)));
   }
 
@@ -130,7 +131,7 @@ final class SourceResolver {
         new FlowApi.NamedFlow(
             source.run().owner(), RunMetadata.decode(source.run().metadata()).flowName());
     return window ->
-        flowRegistry.listRunningStreams(flow, source.getFlowId()).stream()
+        flowRegistry.listPublishingStreams(flow, source.getFlowId()).stream()
             .filter(run -> run.windows().contains(window))
             .max(Comparator.comparingLong(RunStatus::cursor));
   }
@@ -140,7 +141,8 @@ final class SourceResolver {
       Caller call, FlowClient flows, String reference, Predicate<ResultSource> isRead) {
     return findAlias(call, reference)
         .map(alias ->
-            new AliasFollower(flows, createAliasReader(call, alias, isRead))
+            new AliasFollower(
+                    flows, createAliasReader(call, alias, isRead), WindowRange.ALL.start())
                 .readPublishedVersions())
         .orElseGet(() -> resolveVersions(call, reference, isRead));
   }
@@ -151,27 +153,49 @@ final class SourceResolver {
         .filter(flow -> FlowReference.isAlias(flow.selector()));
   }
 
-  /** Returns a reader of an alias's current versions, which gives the same list until it moves. */
-  Supplier<List<ResultSource>> createAliasReader(
+  /**
+   * Returns the last window of an alias that ends by {@code time}. Its versions share a schedule.
+   */
+  long findAliasWindow(FlowReference alias, Instant time) {
+    return loadVersion(alias, WindowRange.ALL).findWindow(time);
+  }
+
+  /**
+   * Returns a reader of an alias's current versions from a window on, so that its cost does not
+   * grow with the history. It gives the same list until the alias moves, so the window must not
+   * decrease.
+   */
+  LongFunction<List<ResultSource>> createAliasReader(
       Caller call, FlowReference alias, Predicate<ResultSource> isRead) {
-    var versionsByMoves = new HashMap<List<FlowAliases.Move>, List<ResultSource>>();
-    return () -> {
-      List<FlowAliases.Move> moves =
-          flowRegistry.getAliases().getMoves(alias, versionsByMoves.keySet());
-      versionsByMoves.keySet().retainAll(Set.of(moves));
-      return versionsByMoves.computeIfAbsent(
-          moves,
-          _ -> {
-            List<ResultSource> versions = loadVersions(alias, moves);
-            versions.stream().filter(isRead).forEach(version -> checkReader(call, version));
-            return versions;
-          });
+    return new LongFunction<>() {
+      private List<FlowAliases.Move> moves = List.of();
+      private List<ResultSource> versions = List.of();
+
+      @Override
+      public List<ResultSource> apply(long firstWindow) {
+        List<FlowAliases.Move> currentMoves =
+            flowRegistry.getAliases().getMoves(alias, firstWindow, moves);
+        if (!currentMoves.equals(moves)) {
+          List<ResultSource> loadedVersions = loadVersions(alias, currentMoves, firstWindow);
+          Set<RunId> checkedRunIds = new HashSet<>();
+          for (ResultSource version : loadedVersions) {
+            if (isRead.test(version) && checkedRunIds.add(version.run().runId())) {
+              checkReader(call, version);
+            }
+          }
+          versions = loadedVersions;
+          moves = currentMoves;
+        }
+        return versions;
+      }
     };
   }
 
-  private List<ResultSource> loadVersions(FlowReference alias, List<FlowAliases.Move> moves) {
+  private List<ResultSource> loadVersions(
+      FlowReference alias, List<FlowAliases.Move> moves, long firstWindow) {
     var versions = new ArrayList<ResultSource>();
-    for (int index = 0; index < moves.size(); index++) {
+    Map<Long, ResultSource> sourcesByVersion = new HashMap<>();
+    for (int index = FlowAliases.findMoveIndex(moves, firstWindow); index < moves.size(); index++) {
       var scope =
           new WindowRange(
               index == 0 ? WindowRange.ALL.start() : moves.get(index).firstWindow(),
@@ -179,7 +203,12 @@ final class SourceResolver {
                   ? moves.get(index + 1).firstWindow()
                   : WindowRange.ALL.end());
       if (!scope.isEmpty()) {
-        versions.add(loadVersion(alias.withVersion(moves.get(index).version()), scope));
+        versions.add(
+            sourcesByVersion
+                .computeIfAbsent(
+                    moves.get(index).version(),
+                    number -> loadVersion(alias.withVersion(number), scope))
+                .withScope(scope));
       }
     }
     return versions;

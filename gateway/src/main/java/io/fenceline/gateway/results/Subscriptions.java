@@ -6,11 +6,11 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.http.Caller;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Predicate;
 
 /** Opens subscriptions, for HTTP requests and for Kafka sinks. Thread-safe. */
@@ -62,11 +62,13 @@ public final class Subscriptions {
   SubscriptionSession openSession(Caller caller, SubscribeRequest received) {
     SubscribeRequest request = latestWindows.resolveSubscription(caller, received);
     FlowReference alias = SourceResolver.findAlias(caller, request.source()).orElse(null);
-    List<ResultSource> versions = sources.resolveVersions(caller, request.source(), _ -> false);
     ResultSource source =
         alias == null
-            ? versions.getFirst()
-            : ResultSource.findVersion(versions, Times.toInstant(cluster.getWallNanos()));
+            ? sources.resolveVersions(caller, request.source(), _ -> false).getFirst()
+            : sources
+                .createAliasReader(caller, alias, _ -> false)
+                .apply(sources.findAliasWindow(alias, Times.toInstant(cluster.getWallNanos())))
+                .getFirst();
     AliasFollower follower = null;
     if (alias != null) {
       boolean startsAtCurrent = request.after() == null && !request.stopAtCursor();
@@ -74,7 +76,14 @@ public final class Subscriptions {
           version ->
               !version.selectReadableWindows(request.after(), request.to()).isEmpty()
                   && (!startsAtCurrent || version.scope().end() > source.scope().start());
-      follower = new AliasFollower(flows, sources.createAliasReader(caller, alias, isRead));
+      long firstWindow =
+          startsAtCurrent
+              ? source.scope().start()
+              : request.after() == null
+                  ? WindowRange.ALL.start()
+                  : source.findWindow(request.after());
+      follower =
+          new AliasFollower(flows, sources.createAliasReader(caller, alias, isRead), firstWindow);
     }
     return new SubscriptionSession(
         cluster.gate(),

@@ -137,7 +137,11 @@ public record RunMetadata(
    * name}.
    */
   public boolean isSubmittedAs(String name) {
-    return flowName.equals(name) && (links == null || links.origin() == null);
+    return flowName.equals(name) && !isStartedByCluster();
+  }
+
+  public boolean isStartedByCluster() {
+    return links != null && links.origin() != null;
   }
 
   /** Tells whether {@code schedule} has another first window after {@link #startTime}. */

@@ -5,8 +5,10 @@ import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
+import io.fenceline.client.runs.TaskAttempt;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Records;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
@@ -38,11 +40,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that submit, describe and control runs. */
 public final class RunRoutes implements RouteGroup {
+  private static final String HIDDEN_ERROR =
+      "The run reads a private dataset, so only its readers see the reason";
+
   private final ClusterClients cluster;
   private final GateClient gate;
   private final CalendarRegistry calendars;
@@ -50,6 +56,7 @@ public final class RunRoutes implements RouteGroup {
   private final RunSupervisor supervisor;
   private final StreamNotes streamNotes;
   private final RunSearch search;
+  private final DatasetGuard guard;
 
   public RunRoutes(
       ClusterClients cluster,
@@ -62,6 +69,7 @@ public final class RunRoutes implements RouteGroup {
       Previews previews) {
     this.cluster = cluster;
     this.calendars = calendars;
+    this.guard = guard;
     gate = cluster.gate();
     search = new RunSearch(gate, flowRegistry);
     var admission = new OutputAdmission(cluster, usage);
@@ -87,14 +95,17 @@ public final class RunRoutes implements RouteGroup {
     router.add(
         RunApi.SUBMIT_RUN,
         (call, request) ->
-            describeRun(submissions.submitRun(call, request, resolveWait(request.waitMillis()))));
+            describeRun(
+                submissions.submitRun(call, request, resolveWait(request.waitMillis())),
+                createResultTest(call)));
     router.add(
         RunApi.SUBMIT_SWEEP,
-        (call, request) -> describeRuns(submissions.submitSweep(call, request)));
+        (call, request) -> describeRuns(call, submissions.submitSweep(call, request)));
     router.add(
         RunApi.LIST_RUNS,
         (call, request) ->
-            explainRuns(search.listRuns(request, call.getPrincipal().name()), _ -> List.of()));
+            explainRuns(
+                call, search.listRuns(request, call.getPrincipal().name()), _ -> List.of()));
     router.add(
         RunApi.GET_VERSION, (_, request) -> search.findVersion(RunId.parse(request.runId())));
     router.add(
@@ -106,23 +117,30 @@ public final class RunRoutes implements RouteGroup {
     router.add(
         RunApi.GET_FLOW,
         (_, request) -> describeFlow(gate.getRunSpec(RunId.parse(request.runId()))));
-    router.add(RunApi.LIST_ATTEMPTS, (_, request) -> listAttempts(RunId.parse(request.runId())));
+    router.add(
+        RunApi.LIST_ATTEMPTS, (call, request) -> listAttempts(call, RunId.parse(request.runId())));
     router.add(
         RunApi.GET_CRITICAL_PATH, (_, request) -> findCriticalPath(RunId.parse(request.runId())));
     router.add(
         RunApi.CANCEL_RUN,
-        (call, request) -> describeRun(gate.cancelRun(getOwnRun(call, request).runId())));
+        (call, request) ->
+            describeRun(gate.cancelRun(getOwnRun(call, request).runId()), createResultTest(call)));
     router.add(
         RunApi.STOP_STREAM,
         (call, request) ->
             describeRun(
-                gate.stopStream(getOwnRun(call, request).runId(), call.getPrincipal().name())));
+                gate.stopStream(getOwnRun(call, request).runId(), call.getPrincipal().name()),
+                createResultTest(call)));
     router.add(
         RunApi.RETRY_RUN,
         (call, request) ->
-            describeRun(submissions.retryRun(call, getOwnRun(call, request).runId())));
+            describeRun(
+                submissions.retryRun(call, getOwnRun(call, request).runId()),
+                createResultTest(call)));
     router.add(
-        RunApi.VERIFY_RUN, (call, request) -> describeRun(submissions.verifyRun(call, request)));
+        RunApi.VERIFY_RUN,
+        (call, request) ->
+            describeRun(submissions.verifyRun(call, request), createResultTest(call)));
   }
 
   @Override
@@ -159,13 +177,26 @@ public final class RunRoutes implements RouteGroup {
         wait.isZero()
             ? gate.getRun(runId)
             : call.awaitWhileConnected(Futures.startAsync(() -> gate.awaitRun(runId, wait)));
-    return explainRuns(List.of(run), streamNotes::listNotes).runs().getFirst();
+    return explainRuns(call, List.of(run), streamNotes::listNotes).runs().getFirst();
   }
 
-  private RunApi.AttemptList listAttempts(RunId runId) {
-    Schedule schedule =
-        RunMetadata.decode(gate.getRun(runId).metadata()).createSchedule(calendars::readCalendar);
-    return new RunApi.AttemptList(AttemptTimeline.listAttempts(gate.listEvents(runId), schedule));
+  /**
+   * Errors, notes and attempts can quote keys, times and values, so they are as private as results.
+   */
+  private Predicate<RunStatus> createResultTest(HttpCall call) {
+    return guard.createResultTest(call.getPrincipal(), gate::getRunSpec);
+  }
+
+  private RunApi.AttemptList listAttempts(HttpCall call, RunId runId) {
+    RunStatus run = gate.getRun(runId);
+    Schedule schedule = RunMetadata.decode(run.metadata()).createSchedule(calendars::readCalendar);
+    List<TaskAttempt> attempts = AttemptTimeline.listAttempts(gate.listEvents(runId), schedule);
+    return new RunApi.AttemptList(
+        createResultTest(call).test(run)
+            ? attempts
+            : attempts.stream()
+                .map(attempt -> Records.replaceComponent(attempt, "detail", ""))
+                .toList());
   }
 
   private CriticalPath findCriticalPath(RunId runId) {
@@ -183,29 +214,41 @@ public final class RunRoutes implements RouteGroup {
     return Duration.ofMillis(waitMillis);
   }
 
-  private RunApi.RunList describeRuns(List<RunStatus> runs) {
-    return new RunApi.RunList(runs.stream().map(this::describeRun).toList());
+  private RunApi.RunList describeRuns(HttpCall call, List<RunStatus> runs) {
+    Predicate<RunStatus> canRead = createResultTest(call);
+    return new RunApi.RunList(runs.stream().map(run -> describeRun(run, canRead)).toList());
   }
 
   /** Also says why runs wait, which a run that was just submitted or changed has no answer to. */
   private RunApi.RunList explainRuns(
-      List<RunStatus> runs, Function<RunStatus, List<String>> currentNotes) {
+      HttpCall call, List<RunStatus> runs, Function<RunStatus, List<String>> currentNotes) {
+    Predicate<RunStatus> canRead = createResultTest(call);
     Map<RunId, String> reasons = new HashMap<>(gate.listWaitReasons(runs));
     runs.forEach(run -> reasons.computeIfAbsent(run.runId(), _ -> supervisor.findHoldReason(run)));
     return new RunApi.RunList(
         runs.stream()
-            .map(run -> describeRun(run, reasons.get(run.runId()), currentNotes.apply(run)))
+            .map(
+                run -> describeRun(run, canRead, reasons.get(run.runId()), currentNotes.apply(run)))
             .toList());
   }
 
-  private Run describeRun(RunStatus run) {
-    return describeRun(run, null, List.of());
+  private Run describeRun(RunStatus run, Predicate<RunStatus> canRead) {
+    return describeRun(run, canRead, null, List.of());
   }
 
-  private Run describeRun(RunStatus run, @Nullable String waitReason, List<String> currentNotes) {
+  private Run describeRun(
+      RunStatus run,
+      Predicate<RunStatus> canRead,
+      @Nullable String waitReason,
+      List<String> currentNotes) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     Schedule schedule = metadata.createSchedule(calendars::findCalendar);
     RunFailure failure = run.failure();
+    List<String> notes =
+        Stream.concat(
+                Stream.ofNullable(metadata.notes()).flatMap(List::stream), currentNotes.stream())
+            .toList();
+    boolean isHidden = (failure != null || !notes.isEmpty()) && !canRead.test(run);
     WindowRange previewWindows = Previews.findPreviewWindows(run);
     return new Run(
         run.runId().text(),
@@ -228,10 +271,10 @@ public final class RunRoutes implements RouteGroup {
         run.finishTime() == null ? null : Times.toInstant(run.finishTime()),
         run.stopTime() == null ? null : Times.toInstant(run.stopTime()),
         run.stoppedBy(),
-        failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()),
-        Stream.concat(
-                Stream.ofNullable(metadata.notes()).flatMap(List::stream), currentNotes.stream())
-            .toList(),
+        failure == null
+            ? null
+            : ErrorResponse.of(failure.errorCode(), isHidden ? HIDDEN_ERROR : failure.message()),
+        isHidden ? List.of() : notes,
         supervisor.findAwaitedInput(run, schedule),
         Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
         describeTimes(run.taskTimes()),

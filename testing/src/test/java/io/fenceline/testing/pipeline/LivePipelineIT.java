@@ -10,6 +10,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Futures;
@@ -84,6 +85,32 @@ class LivePipelineIT {
                 .build());
     assertThat(replay.computedWindowCount()).isEqualTo(stopped.windowCount());
     cluster.runCli("results", "verify", stopped.runId()).requireOutput();
+  }
+
+  @Test
+  void subscriberOfABacktestedVersionFollowsTheStreamThatAReaderStarted() {
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(1);
+    pipelines.importRows(
+        "backtested",
+        List.of(
+            "A,%1$s,%1$s,1".formatted(start.minusSeconds(2)), "A,%1$s,%1$s,2".formatted(start)));
+    cluster.runCli("snapshot", "seal", "backtested").requireOutput();
+    pipelines.runFlow("flow features\ninput backtested\nbar 1s\noutput x = last(backtested.price)");
+    cluster.runCli("dataset", "open", "backtested").requireOutput();
+    Run reader =
+        pipelines.startStream(
+            "flow alpha\ninput \"features@1\" as f\nbar 1s\noutput y = last(f.x)", start);
+    waitUntil(() -> client.getRun(reader.runId()).publishedWindowCount() > 0);
+
+    var request = ResultApi.SubscribeRequest.of("features@1").withStartAtLatest(true);
+    try (var subscription = new Subscription(client.getConnection(), request)) {
+      Instant now = Instant.now();
+      Instant windowEnd;
+      do {
+        assertThat(subscription.hasNext()).isTrue();
+        windowEnd = subscription.next().windowEnd();
+      } while (windowEnd.isBefore(now.plusSeconds(2)));
+    }
   }
 
   @Test

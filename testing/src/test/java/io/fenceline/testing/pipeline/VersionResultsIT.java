@@ -114,6 +114,37 @@ class VersionResultsIT {
   }
 
   @Test
+  void subscriberOfALongHistoryResolvesOnlyTheVersionsFromItsStart() {
+    createMovedAlias("moved", 17);
+    for (int index = 0; index < 300; index++) {
+      client.setAlias(
+          "moved@" + (1 + index % 2), "daily", getDay(1).minus(Duration.ofDays(300 - index)));
+    }
+    for (int day = 1; day <= 5; day++) {
+      client.setAlias("moved@" + (2 - day % 2), "daily", getDay(day));
+    }
+    List<String> expected = List.of("A,34.0", "A,-51.0", "A,68.0");
+
+    for (int day = 1; day <= 3; day++) {
+      CliResult result =
+          cluster.runCli(
+              "results",
+              "get",
+              "moved@daily",
+              "--follow",
+              "--from",
+              getDay(day),
+              "--to",
+              getDay(4));
+      assertThat(result.requireOutput().lines().skip(1).map(line -> line.split(",", 3)[2]))
+          .containsExactlyElementsOf(expected.subList(day - 1, 3));
+    }
+    assertThat(readLatest("moved@daily", "--follow", "--to", getDay(4)))
+        .endsWith(",A,68.0")
+        .hasLineCount(2);
+  }
+
+  @Test
   void driftOfAnAliasComparesAllWindowsOfItsNewestVersion() {
     createMovedAlias("drifted", 4);
 
