@@ -7,7 +7,6 @@ import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedProducer;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportClient;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ProducerOptions;
@@ -117,6 +116,10 @@ public final class FeedSendCommand extends ClientCommand {
       } else {
         sendFile.accept(SourceFile.of(file.toString(), file));
       }
+      if (privacy.isSet()) {
+        // The flag applies also to valid input without rows.
+        var _ = feed.openProducer();
+      }
     } catch (EOFException e) {
       throw new FencelineException(
           ErrorCode.INVALID_INPUT, STDIN_NAME + ": the gzip stream is truncated", e);
@@ -173,22 +176,27 @@ public final class FeedSendCommand extends ClientCommand {
 
     @Override
     public void accept(RecordBatch batch) {
+      if (producer == null
+          && batch.recordIds()[0] == RecordBatch.NO_RECORD_ID
+          && feedSpec.selectRepeats(repeats.getValue()) == null) {
+        RecordNumbering.requireRepeats(schema.repeats(), dataset);
+      }
+      openProducer().appendBatch(batch);
+    }
+
+    FeedProducer openProducer() {
       if (producer == null) {
-        Repeats rule = feedSpec.selectRepeats(repeats.getValue());
-        if (batch.recordIds()[0] == RecordBatch.NO_RECORD_ID && rule == null) {
-          RecordNumbering.requireRepeats(schema.repeats(), dataset);
-        }
         producer =
             client.openProducer(
                 dataset,
                 producerId,
                 new ProducerOptions(
-                    rule,
+                    feedSpec.selectRepeats(repeats.getValue()),
                     privacy.isSet(),
                     disablesPacing,
                     feedSpec.options().keyFromFilename() ? file.toString() : null));
       }
-      producer.appendBatch(batch);
+      return producer;
     }
 
     @Override
