@@ -145,36 +145,41 @@ def test_feeds_by_the_repeats_of_a_specification(client):
 
     known_at = datetime(2024, 1, 2, 12, tzinfo=UTC)
     client.import_frame(
-        "sizes", create_frame(2, [1]), key="id", known_at=known_at, repeats="revisions"
+        "fed_sizes", create_frame(2, [1]), key="id", known_at=known_at, repeats="revisions"
     )
     client.import_frame(
-        "sizes", create_frame(3, [2]), spec="ticks", key="id", known_delay="0s", repeats="records"
+        "fed_sizes",
+        create_frame(3, [2]),
+        spec="ticks",
+        key="id",
+        known_delay="0s",
+        repeats="records",
     )
 
-    with client.open_producer("sizes", "ticks", spec="ticks") as producer:
+    with client.open_producer("fed_sizes", "ticks", spec="ticks") as producer:
         producer.append_frame(create_frame(4, [3, 4]))
     with (
-        client.open_producer("sizes", "other", spec="ticks", repeats="revisions") as producer,
+        client.open_producer("fed_sizes", "other", spec="ticks", repeats="revisions") as producer,
         pytest.raises(fenceline.InvalidRequestError, match="has --repeats records"),
     ):
         producer.append_frame(create_frame(5, [5, 6]))
 
-    now = next(each for each in client.list_datasets() if each["name"] == "sizes")["frontier"]
-    assert client.read_dataset("sizes", now).to_arrow()["size"].to_pylist() == [1, 2, 3, 4]
+    now = next(each for each in client.list_datasets() if each["name"] == "fed_sizes")["frontier"]
+    assert client.read_dataset("fed_sizes", now).to_arrow()["size"].to_pylist() == [1, 2, 3, 4]
 
 
 def test_refuses_a_frame_if_the_specification_takes_keys_from_file_names(client, tmp_path):
     file = tmp_path / "AAPL.csv"
     file.write_text("Date,Close\n2024-01-02,10\n")
     options = {"event_time": "Date", "timezone": "UTC", "known_delay": "1d"}
-    client.import_files("closes", file, key_from_filename=True, **options)
+    client.import_files("file_keys", file, key_from_filename=True, **options)
     frame = pa.table({"symbol": ["AAPL"], "Date": ["2024-01-03"], "Close": [11.0]})
 
     with pytest.raises(fenceline.InvalidRequestError, match="A data frame has no file name"):
-        client.import_frame("closes", frame)
-    client.import_frame("closes", frame, key="symbol", **options)
+        client.import_frame("file_keys", frame)
+    client.import_frame("file_keys", frame, key="symbol", **options)
 
-    assert export_columns(client, "closes", "symbol") == {"symbol": ["AAPL", "AAPL"]}
+    assert export_columns(client, "file_keys", "symbol") == {"symbol": ["AAPL", "AAPL"]}
 
 
 def test_widens_a_column_of_integer_zeros_for_later_fractions(client):
