@@ -10,6 +10,14 @@ package io.fenceline.core;
  * @param part the blob's number within the attempt
  */
 public record BlobId(GroupId groupId, String resource, long fenceToken, long part) {
+  /** Precedes the run's id in the resource of an eviction. */
+  public static final String EVICTION_PREFIX = "eviction-";
+
+  /** Tells whether the blob has the hashes that replace the rows of evicted windows. */
+  public boolean isOfEviction() {
+    return resource.startsWith(EVICTION_PREFIX);
+  }
+
   @Override
   public String toString() {
     return groupId + "/" + resource + "/" + fenceToken + "/" + part;

@@ -54,7 +54,7 @@ final class Inventory implements SettledPacks.Listener {
       NavigableMap<BlobId, Integer> stagedByteCounts,
       Set<BlobId> committed,
       Queue<Recheck> rechecks,
-      Queue<BlobId> settledRechecks,
+      Queue<BlobId> scheduledRechecks,
       DeadBlobQueue deadBlobs) {}
 
   private final BlobDisk disk;
@@ -111,13 +111,13 @@ final class Inventory implements SettledPacks.Listener {
     packListener.onLoaded(pack, blobIds);
   }
 
-  /** Makes settled blobs due for a recheck. */
+  /** Makes committed blobs due for a recheck. */
   void scheduleRechecks(List<BlobId> blobIds) {
-    blobIds.forEach(blobId -> getGroup(blobId.groupId()).settledRechecks().add(blobId));
+    blobIds.forEach(blobId -> getGroup(blobId.groupId()).scheduledRechecks().add(blobId));
   }
 
   long countScheduledRechecks() {
-    return groups.values().stream().mapToLong(group -> group.settledRechecks().size()).sum();
+    return groups.values().stream().mapToLong(group -> group.scheduledRechecks().size()).sum();
   }
 
   CompletableFuture<Ack> addBlob(BlobId blobId, Payload content, Urgency urgency) {
@@ -209,9 +209,9 @@ final class Inventory implements SettledPacks.Listener {
             new Recheck(recheck.blobId(), nowNanos + delayNanos, recheck.ageNanos() + delayNanos));
       }
     }
-    while (blobIds.size() < maxCount && !group.settledRechecks().isEmpty()) {
-      BlobId blobId = group.settledRechecks().remove();
-      if (disk.getSettledPacks().isSettled(blobId)) {
+    while (blobIds.size() < maxCount && !group.scheduledRechecks().isEmpty()) {
+      BlobId blobId = group.scheduledRechecks().remove();
+      if (isCommitted(blobId)) {
         blobIds.add(blobId);
       }
     }

@@ -33,8 +33,11 @@ final class SpaceGuard {
     long earlierByteCount = pendingByteCount.getAndAdd(byteCount);
     try {
       if (!disk.containsBlob(blobId)) {
-        checkBlobCount(priority);
-        checkSpace(byteCount, earlierByteCount, priority);
+        // The one blob of an eviction replaces at least one other.
+        if (!blobId.isOfEviction()) {
+          checkBlobCount(priority);
+        }
+        checkSpace(blobId, byteCount, earlierByteCount, priority);
       }
       return inventory
           .addBlob(blobId, content, urgency)
@@ -70,9 +73,13 @@ final class SpaceGuard {
     }
   }
 
-  private void checkSpace(int byteCount, long earlierByteCount, SpacePriority priority) {
+  private void checkSpace(
+      BlobId blobId, int byteCount, long earlierByteCount, SpacePriority priority) {
     long freeByteCount = disk.getFreeByteCount();
-    long usableByteCount = priority.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
+    long usableByteCount =
+        blobId.isOfEviction()
+            ? disk.getEvictionByteCount()
+            : priority.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
     if (byteCount + earlierByteCount > usableByteCount) {
       throw createRefusal(
           "The disk is full: the write has %s, and may use %s of the %s that are free"

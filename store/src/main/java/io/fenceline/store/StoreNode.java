@@ -25,6 +25,7 @@ import io.fenceline.protocol.blob.StoreProtocol.PollMissingBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ReadRecordIndex;
+import io.fenceline.protocol.blob.StoreProtocol.RecheckBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
@@ -176,6 +177,13 @@ public final class StoreNode implements AutoCloseable {
         request -> {
           request.lookup().blobIds().forEach(scrubber::scrubBlob);
           return findBlobs(request.lookup());
+        });
+    router.register(
+        RecheckBlobs.class,
+        diskExecutor,
+        request -> {
+          inventory.scheduleRechecks(request.blobIds());
+          return Ack.INSTANCE;
         });
     router.register(
         ScrubBlob.class,

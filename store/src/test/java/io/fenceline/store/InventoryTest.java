@@ -46,6 +46,21 @@ class InventoryTest {
   }
 
   @Test
+  void asksAboutACommittedBlobAtOnceOnRequest(@TempDir Path directory) throws IOException {
+    var clock = new ManualTimeSource(new AtomicLong());
+    try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
+      var inventory = new Inventory(disk, clock, _ -> {});
+      var blobId = new BlobId(GroupId.CATALOG, "import", 1, 0);
+      Futures.await(inventory.addBlob(blobId, Payload.of(new byte[1]), Urgency.SHORT));
+      inventory.applyVerdict(blobId, Verdict.COMMITTED);
+
+      inventory.scheduleRechecks(List.of(blobId, new BlobId(GroupId.CATALOG, "absent", 2, 0)));
+
+      assertThat(inventory.pollBlobsDueForRecheck(GroupId.CATALOG, 10)).containsExactly(blobId);
+    }
+  }
+
+  @Test
   void keepsDeadBlobUntilEveryVoterHasItsEntry(@TempDir Path directory) throws IOException {
     var clock = new ManualTimeSource(new AtomicLong());
     try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {

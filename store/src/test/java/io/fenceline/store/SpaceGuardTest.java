@@ -61,6 +61,26 @@ class SpaceGuardTest {
     }
   }
 
+  @Test
+  void admitsOnlyAnEvictionToAFullStore(@TempDir Path directory) throws IOException {
+    try (BlobDisk disk = BlobDisk.open(directory, 1 << 20, Runnable::run, TimeSource.SYSTEM)) {
+      var guard = new SpaceGuard(disk, new Inventory(disk, TimeSource.SYSTEM, _ -> {}), 1);
+      guard
+          .addBlob(createId(0), Payload.of(new byte[1 << 20]), Urgency.LIVE, SpacePriority.FEED)
+          .join();
+      var hashesId = new BlobId(GroupId.ofGateShard(0), "eviction-0-abc", 2, 0);
+
+      guard
+          .addBlob(
+              hashesId, Payload.of(new byte[500_000]), Urgency.BACKGROUND, SpacePriority.CONTINUOUS)
+          .join();
+
+      assertThatThrownBy(() -> addBlob(guard, 1, SpacePriority.FEED))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.DISK_FULL);
+      assertThat(disk.getLoadedBlobIds()).containsExactlyInAnyOrder(createId(0), hashesId);
+    }
+  }
+
   private static void addBlob(SpaceGuard guard, int part, SpacePriority priority) {
     guard.addBlob(createId(part), Payload.of(new byte[1]), Urgency.BACKGROUND, priority).join();
   }

@@ -53,13 +53,21 @@ public final class FlowClient {
 
   /**
    * As {@link #getFlowState}, for windows that another flow reads, and that are therefore pinned.
+   * Of an unbounded range, it pins the published part. The stream that publishes more pins that.
    */
   public FlowState pinUpstreamWindows(ContentHash flowId, WindowRange windows) {
     FlowState state = getFlowState(flowId, windows);
     if (!state.canExpire()) {
       return state;
     }
-    pinWindows(flowId, windows);
+    WindowRange pinned =
+        windows.end() == WindowRange.UNBOUNDED_END && !state.gaps().isEmpty()
+            ? new WindowRange(windows.start(), state.gaps().getLast().start())
+            : windows;
+    if (pinned.isEmpty() || !(pinned.equals(windows) || getFlowState(flowId, pinned).canExpire())) {
+      return state;
+    }
+    pinWindows(flowId, pinned);
     return getFlowState(flowId, windows);
   }
 

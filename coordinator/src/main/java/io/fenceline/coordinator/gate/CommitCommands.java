@@ -9,6 +9,7 @@ import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.AttemptTrace;
 import io.fenceline.protocol.gate.DatasetReads;
@@ -267,7 +268,7 @@ final class CommitCommands {
     for (Part part : parts) {
       RevertedGenerations.Entry reverted =
           part.reads() == null ? null : state.reverts.findRevertedInput(run.spec, part.reads());
-      if (reverted == null || state.runs.getFlow(run).publishedWindows().contains(part.windows())) {
+      if (reverted == null || repeatsPublishedWindows(run, part, time)) {
         continue;
       }
       FencelineException refusal = reverted.createRefusal("windows");
@@ -281,6 +282,14 @@ final class CommitCommands {
       }
       throw refusal;
     }
+  }
+
+  /** The worker has compared the hashes of evicted windows before their commit. */
+  private boolean repeatsPublishedWindows(Run run, Part part, LogTime time) {
+    ActiveFlow flow = state.runs.getFlow(run);
+    boolean countsEvicted = time.policy().isAtLeast(FeatureLevel.RELEASE_0_7);
+    return (countsEvicted ? flow.getVisibleWindows() : flow.publishedWindows())
+        .contains(part.windows());
   }
 
   /**
@@ -298,15 +307,18 @@ final class CommitCommands {
             lease.fenceToken(),
             time.wallNanos());
     List<WindowRange> gaps = flow.publishedWindows().listGaps(part.windows());
+    int publicationCount = 0;
     for (WindowRange gap : gaps) {
       List<WindowRange> newRanges = flow.evictedWindows().listGaps(gap);
       for (WindowRange evicted : WindowSet.of(newRanges).listGaps(gap)) {
-        state.publications.restoreWindows(
-            flow, evicted, part.windows(), part.blob(), part.index(), run.spec.owner());
+        publicationCount +=
+            state.publications.restoreWindows(
+                flow, evicted, part.windows(), part.blob(), part.index(), run.spec.owner());
       }
       for (WindowRange range : newRanges) {
         state.publications.insertPublication(
             flow, new Publication(range, part.blob(), provenance, null, part.index()));
+        publicationCount++;
         state.counters.publishedWindowCount += range.getWindowCount();
       }
     }
@@ -317,6 +329,14 @@ final class CommitCommands {
       if (time.policy().countsResultBytes()) {
         state.counters.resultBytesByOwner.merge(
             run.spec.owner(), countNewBytes(part, gaps, time), Long::sum);
+      }
+      if ((publicationCount > 1 || !gaps.getFirst().equals(part.windows()))
+          && time.policy().isAtLeast(FeatureLevel.RELEASE_0_7)
+          && state.retentions.canExpire(flow.flowId(), part.windows())) {
+        state.splitBlobs.addBlob(
+            part.blob(),
+            new SplitBlobTable.Usage(
+                run.spec.owner(), countNewBytes(part, gaps, time), publicationCount));
       }
     }
     List<WindowRange> overlaps = WindowSet.of(gaps).listGaps(part.windows());

@@ -2,6 +2,8 @@ package io.fenceline.coordinator.gate;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Pins windows, and replaces the blobs of expired ones by their hashes. */
 record EvictionCommands(GateState state) {
@@ -33,19 +36,19 @@ record EvictionCommands(GateState state) {
             : page.getLast().windows().end());
   }
 
-  Ack pinWindows(GateCommand.PinWindows command) {
+  Ack pinWindows(GateCommand.PinWindows command, LogTime time) {
     if (command.runId() != null) {
       Run run = state.runs.requireRun(command.runId());
       state.retentions.deleteExpiry(command.runId(), run.findExpireTime());
       run.isPinned = true;
       state.runs.saveRun(run);
     }
-    state.retentions.pinWindows(command.flowId(), command.windows());
+    state.retentions.pinWindows(command.flowId(), command.windows(), time);
     return Ack.INSTANCE;
   }
 
   Lease acquireLease(GateCommand.AcquireEvictionLease command, LogTime time) {
-    String resource = "eviction-" + command.runId();
+    String resource = BlobId.EVICTION_PREFIX + command.runId();
     state
         .leases
         .findLease(resource)
@@ -76,9 +79,10 @@ record EvictionCommands(GateState state) {
     for (Publication original : originals) {
       retireBlob(
           original,
-          owners.computeIfAbsent(
-              requireNonNull(original.provenance()).runId(),
-              runId -> state.runs.requireRun(runId).spec.owner()));
+          () ->
+              owners.computeIfAbsent(
+                  requireNonNull(original.provenance()).runId(),
+                  runId -> state.runs.requireRun(runId).spec.owner()));
     }
     RunId sourceRunId = requireNonNull(originals.getFirst().provenance()).runId();
     state.publications.evictPublications(
@@ -94,7 +98,7 @@ record EvictionCommands(GateState state) {
     for (Publication restored :
         listEvictable(flow, command.windows(), each -> each.eviction() != null, time)) {
       Publication.Eviction eviction = requireNonNull(restored.eviction());
-      retireBlob(restored, requireNonNull(eviction.restoredOwner()));
+      retireBlob(restored, () -> requireNonNull(eviction.restoredOwner()));
       state.publications.evictPublications(
           flow,
           List.of(restored),
@@ -119,9 +123,17 @@ record EvictionCommands(GateState state) {
         .toList();
   }
 
-  private void retireBlob(Publication publication, String owner) {
-    state.blobs.retireReference(publication.blob());
-    state.counters.resultBytesByOwner.merge(
-        owner, (long) -publication.blob().byteCount(), Long::sum);
+  /** Retires the publication's blob, unless another publication still has it. */
+  private void retireBlob(Publication publication, Supplier<String> owner) {
+    BlobRef blob = publication.blob();
+    SplitBlobTable.Usage usage =
+        state
+            .splitBlobs
+            .removeReference(blob)
+            .orElseGet(() -> new SplitBlobTable.Usage(owner.get(), blob.byteCount(), 0));
+    if (usage.referenceCount() == 0) {
+      state.blobs.retireReference(blob);
+      state.counters.resultBytesByOwner.merge(usage.owner(), -usage.byteCount(), Long::sum);
+    }
   }
 }

@@ -27,6 +27,7 @@ final class GateKeys {
   static final Key DEFINITION_CHUNKS = Key.of(111);
   static final Key FLOW_RETENTIONS = Key.of(112);
   static final Key EXPIRING_RUNS = Key.of(113);
+  static final Key SPLIT_BLOBS = Key.of(131);
 
   private GateKeys() {}
 }

@@ -166,7 +166,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);
       case CommitRollUps commit -> rollUpCommands.commitRollUps(commit, time);
-      case GateCommand.PinWindows pin -> evictionCommands.pinWindows(pin);
+      case GateCommand.PinWindows pin -> evictionCommands.pinWindows(pin, time);
       case GateCommand.AcquireEvictionLease request -> evictionCommands.acquireLease(request, time);
       case GateCommand.EvictWindows eviction -> evictionCommands.evictWindows(eviction, time);
       case GateCommand.EvictRestoredWindows eviction ->

@@ -20,6 +20,7 @@ final class GateState {
   final AttemptHistory history;
   final RevertFence reverts;
   final UncheckedWindows uncheckedWindows;
+  final SplitBlobTable splitBlobs;
   final RetentionTable retentions;
 
   GateObserver observer = GateObserver.NONE;
@@ -34,7 +35,8 @@ final class GateState {
     tasks = new TaskTable(records);
     reverts = new RevertFence(records);
     uncheckedWindows = new UncheckedWindows(records, this::getPublishedWindows);
-    retentions = new RetentionTable(records, this::loadFlow);
+    splitBlobs = new SplitBlobTable(records);
+    retentions = new RetentionTable(records, splitBlobs, this::loadFlow);
     history = new AttemptHistory(records, counters, leases);
   }
 

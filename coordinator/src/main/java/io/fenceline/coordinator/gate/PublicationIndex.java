@@ -64,15 +64,17 @@ final class PublicationIndex {
    * Gives the evicted ones of {@code windows} a blob again. They keep their hashes and provenance.
    *
    * @param blobWindows all that {@code blob} holds
+   * @return the number of publications that have got the blob
    */
-  void restoreWindows(
+  int restoreWindows(
       ActiveFlow flow,
       WindowRange windows,
       WindowRange blobWindows,
       BlobRef blob,
       ResultIndex.@Nullable Reference index,
       String owner) {
-    for (Publication evicted : listPublications(flow.flowId(), windows, Integer.MAX_VALUE)) {
+    List<Publication> publications = listPublications(flow.flowId(), windows, Integer.MAX_VALUE);
+    for (Publication evicted : publications) {
       WindowRange restored = evicted.windows().intersect(windows);
       Publication.Eviction eviction = requireNonNull(evicted.eviction());
       evicted
@@ -94,6 +96,7 @@ final class PublicationIndex {
       flow.evictedWindows().remove(restored);
       flow.publishedWindows().add(restored);
     }
+    return publications.size();
   }
 
   void insertPublication(ActiveFlow flow, Publication publication) {

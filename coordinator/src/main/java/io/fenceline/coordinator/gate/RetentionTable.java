@@ -2,6 +2,7 @@ package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
@@ -29,25 +30,41 @@ final class RetentionTable {
   private record FlowRetention(List<WindowRange> pinnedWindows, List<Expiry> expiries) {}
 
   private final RecordStore records;
+  private final SplitBlobTable splitBlobs;
   private final Function<ContentHash, ActiveFlow> flows;
 
-  RetentionTable(RecordStore records, Function<ContentHash, ActiveFlow> flows) {
+  RetentionTable(
+      RecordStore records, SplitBlobTable splitBlobs, Function<ContentHash, ActiveFlow> flows) {
+    this.splitBlobs = splitBlobs;
     this.records = records;
     this.flows = flows;
   }
 
   /** Call this before a new or retried run starts. */
-  void addRun(RunSpec spec) {
+  void addRun(RunSpec spec, LogTime time) {
     ContentHash flowId = spec.flow().flowId();
     if (spec.retentionNanos() != null) {
-      pinWindows(flowId, new WindowRange(0, 0));
-    } else if (!spec.isPreview() && findRetention(flowId).isPresent()) {
-      pinWindows(flowId, spec.windows());
+      pinWindows(flowId, new WindowRange(0, 0), time);
+    } else if (pinsAtStart(spec, time) && findRetention(flowId).isPresent()) {
+      pinWindows(flowId, spec.windows(), time);
     }
   }
 
-  /** Starts the retention of a run that has ended. */
-  void scheduleExpiry(Run run, LogTime time) {
+  /** A stream or an on-seal run covers only the windows that it has reached when it ends. */
+  private static boolean pinsAtEnd(RunSpec spec, LogTime time) {
+    return (spec.isStream() || spec.windows().end() == WindowRange.UNBOUNDED_END)
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_7);
+  }
+
+  private static boolean pinsAtStart(RunSpec spec, LogTime time) {
+    return !spec.isPreview() && !pinsAtEnd(spec, time);
+  }
+
+  /** Starts the retention of a run that has ended, or pins what it has reached. */
+  void endRun(Run run, LogTime time) {
+    if (pinsAtEnd(run.spec, time) && findRetention(run.getFlowId()).isPresent()) {
+      pinWindows(run.getFlowId(), new WindowRange(run.windows.start(), run.getCursor()), time);
+    }
     Long expireTime = run.findExpireTime();
     if (expireTime != null) {
       FlowRetention retention = findRetention(run.getFlowId()).orElseThrow();
@@ -75,9 +92,9 @@ final class RetentionTable {
   }
 
   /** A flow's first record also pins what its earlier runs, which never expire, cover. */
-  void pinWindows(ContentHash flowId, WindowRange windows) {
+  void pinWindows(ContentHash flowId, WindowRange windows, LogTime time) {
     FlowRetention retention =
-        findRetention(flowId).orElseGet(() -> createRetention(flows.apply(flowId)));
+        findRetention(flowId).orElseGet(() -> createRetention(flows.apply(flowId), time));
     WindowSet pinned = WindowSet.of(retention.pinnedWindows);
     pinned.add(windows);
     records.put(
@@ -99,8 +116,10 @@ final class RetentionTable {
     retention.expiries.stream()
         .filter(each -> each.time > time)
         .forEach(each -> kept.add(each.windows));
-    addRunningWindows(flow, kept);
-    return publication -> ownsBlob(publication) && kept.countWindows(publication.windows()) == 0;
+    addRunningWindows(flow, spec -> !spec.isPreview(), kept);
+    return publication ->
+        kept.countWindows(publication.windows()) == 0
+            && (ownsBlob(publication) || splitBlobs.containsBlob(publication.blob()));
   }
 
   private static boolean ownsBlob(Publication publication) {
@@ -108,15 +127,16 @@ final class RetentionTable {
     return eviction == null ? publication.isMergeable() : eviction.restoredOwner() != null;
   }
 
-  private static FlowRetention createRetention(ActiveFlow flow) {
+  private static FlowRetention createRetention(ActiveFlow flow, LogTime time) {
     WindowSet pinned = WindowSet.of(flow.publishedWindows().listRanges());
-    addRunningWindows(flow, pinned);
+    addRunningWindows(flow, spec -> pinsAtStart(spec, time), pinned);
     return new FlowRetention(pinned.listRanges(), List.of());
   }
 
-  private static void addRunningWindows(ActiveFlow flow, WindowSet target) {
+  private static void addRunningWindows(
+      ActiveFlow flow, Predicate<RunSpec> filter, WindowSet target) {
     flow.runs().stream()
-        .filter(run -> !run.spec.isPreview())
+        .filter(run -> filter.test(run.spec))
         .forEach(run -> target.add(run.windows));
   }
 

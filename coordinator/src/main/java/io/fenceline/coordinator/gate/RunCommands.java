@@ -49,7 +49,7 @@ final class RunCommands {
           "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
     }
     requireCapacity(spec, time.policy());
-    state.retentions.addRun(spec);
+    state.retentions.addRun(spec, time);
     Run run = state.runs.insertRun(state.uncheckedWindows.admitRun(spec), time);
     run.requestTime = command.requestTime();
     return startRun(run, time);
@@ -61,7 +61,7 @@ final class RunCommands {
       return run.toStatus();
     }
     requireCapacity(run.spec, time.policy());
-    state.retentions.addRun(run.spec);
+    state.retentions.addRun(run.spec, time);
     state.retentions.deleteExpiry(runId, run.findExpireTime());
     run.minCursor = run.spec.retentionNanos() == null ? null : run.getCursor();
     run.isUnblocked = false;
@@ -156,7 +156,7 @@ final class RunCommands {
           task, "the run's state became " + finalState.name().toLowerCase(Locale.ROOT), time);
     }
     state.runs.markEnded(run, finalState, failure, time);
-    state.retentions.scheduleExpiry(run, time);
+    state.retentions.endRun(run, time);
     if (finalState == RunState.SUCCEEDED) {
       state.uncheckedWindows.removeVerified(run.spec, run.windows);
     }

@@ -51,7 +51,6 @@ public final class AliasRoutes implements RouteGroup {
             .formatted(request.alias()));
     long version = registry.getVersion(target).version();
     Plan plan = getPlan(target.withVersion(version));
-    flows.pinWindows(plan.getFlowId(), WindowRange.ALL);
     Move move =
         registry
             .getAliases()
@@ -59,6 +58,7 @@ public final class AliasRoutes implements RouteGroup {
                 target.flow(),
                 request.alias(),
                 last -> planMove(user, target.withVersion(version), plan, request.from(), last));
+    flows.pinWindows(plan.getFlowId(), WindowRange.ALL);
     AliasApi.AliasMove description = describeMove(request.alias(), move, plan.getSchedule());
     FlowState state =
         flows.getFlowState(plan.getFlowId(), WindowRange.startingAt(move.firstWindow()));

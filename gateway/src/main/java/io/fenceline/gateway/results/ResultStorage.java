@@ -22,6 +22,11 @@ interface ResultStorage {
     return publications;
   }
 
+  /** Returns this storage with a listener that runs after each second of a restoration. */
+  default ResultStorage withWaitListener(Runnable listener) {
+    return this;
+  }
+
   List<byte[]> readBlobs(List<BlobRef> blobs);
 
   /** Reads windows that live subscribers wait for. */
@@ -32,7 +37,16 @@ interface ResultStorage {
   byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier);
 
   /** The storage of a running cluster. */
-  record Cluster(ClusterClients cluster) implements ResultStorage {
+  record Cluster(ClusterClients cluster, Runnable waitListener) implements ResultStorage {
+    Cluster(ClusterClients cluster) {
+      this(cluster, () -> {});
+    }
+
+    @Override
+    public ResultStorage withWaitListener(Runnable listener) {
+      return new Cluster(cluster, listener);
+    }
+
     @Override
     public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
       return restorePublications(flowId, cluster.gate().streamPublications(flowId, windows));
@@ -41,7 +55,7 @@ interface ResultStorage {
     @Override
     public Stream<Publication> restorePublications(
         ContentHash flowId, Stream<Publication> publications) {
-      return new ResultRestorer(cluster.gate()).restorePublications(flowId, publications);
+      return new ResultRestorer(cluster).restorePublications(flowId, publications, waitListener);
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.fenceline.protocol.gate.RunState;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -128,6 +129,8 @@ final class SubscriptionSession {
       try {
         eventSource.writeEvents(events);
         events.writeEnd();
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
       } catch (FencelineException e) {
         events.writeEvent(
             SubscriptionEvent.ofError(ErrorResponse.of(e.getErrorCode(), e.getMessage())));
@@ -140,9 +143,10 @@ final class SubscriptionSession {
     WindowSender sender = createSender(call, events);
     if (request.stopAtCursor()) {
       for (ResultSource version : alias == null ? List.of(source) : alias.readPublishedVersions()) {
-        reader.readWindows(
+        WindowReader restoringReader = reader.withWaitListener(sender::sendHeartbeat);
+        restoringReader.readWindows(
             version.getFlowId(),
-            reader.streamPublications(version, request.after(), request.to()),
+            restoringReader.streamPublications(version, request.after(), request.to()),
             selection,
             (blob, window) -> sender.sendWindow(version, blob, window));
       }
@@ -259,14 +263,16 @@ final class SubscriptionSession {
   private void sendContiguousWindows(
       WindowSender sender, ResultSource version, Stream<Publication> publications)
       throws IOException {
-    reader.readWindows(
-        version.getFlowId(),
-        publications,
-        selection,
-        (blob, window) -> {
-          cursor.checkNoGapBefore(window);
-          sender.sendWindow(version, blob, window);
-          cursor.advanceWindow();
-        });
+    reader
+        .withWaitListener(sender::sendHeartbeat)
+        .readWindows(
+            version.getFlowId(),
+            publications,
+            selection,
+            (blob, window) -> {
+              cursor.checkNoGapBefore(window);
+              sender.sendWindow(version, blob, window);
+              cursor.advanceWindow();
+            });
   }
 }

@@ -90,6 +90,11 @@ final class WindowReader {
         storage, fetcher, memory.getSubscriptionShare(user), largeWindowMemory.getShare(user));
   }
 
+  /** See {@link ResultStorage#withWaitListener}. */
+  WindowReader withWaitListener(Runnable listener) {
+    return new WindowReader(storage.withWaitListener(listener), fetcher, memory, largeWindowMemory);
+  }
+
   /** Returns the budget for a window whose decoding and encoding need {@code byteCount}. */
   MemoryBudget selectMemory(long byteCount) {
     return byteCount > MAX_LIVE_BYTE_COUNT ? largeWindowMemory : memory;
@@ -204,14 +209,23 @@ final class WindowReader {
       memory.releaseBytes(fetches.removeFirst().getByteCount());
     }
 
-    /** Lists {@code windows} again, because a roll-up may have retired their blob. */
+    /**
+     * Lists {@code windows} again, because a roll-up or an eviction has retired their blob. The
+     * consumer can stall for any time, so each blob is listed just before it is read.
+     */
     private void consumeCurrentBlobs(WindowRange windows) throws IOException {
-      for (Publication current : storage.streamPublications(flowId, windows).toList()) {
+      for (long start = windows.start(); start < windows.end(); ) {
+        Publication current =
+            storage
+                .streamPublications(flowId, new WindowRange(start, windows.end()))
+                .findFirst()
+                .orElseThrow();
         BlobRef blob = current.blob();
         if (lastReplacement == null || !lastReplacement.getKey().equals(blob)) {
           lastReplacement = Map.entry(blob, fetcher.readBlobs(List.of(blob)).getFirst());
         }
         consumeWindows(lastReplacement.getValue(), current.windows());
+        start = current.windows().end();
       }
     }
 

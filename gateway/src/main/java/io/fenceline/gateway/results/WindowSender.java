@@ -4,6 +4,7 @@ import io.fenceline.core.result.ResultBlob;
 import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.http.MemoryBudget;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -72,6 +73,16 @@ final class WindowSender {
       events.writeHeartbeat();
     }
     events.flushEvents();
+  }
+
+  /** Tells a subscriber that waits for a restoration that it is still served. */
+  void sendHeartbeat() {
+    try {
+      flushEvents(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    recheckAccess();
   }
 
   /** Throws if the subscriber has lost access to the source. */

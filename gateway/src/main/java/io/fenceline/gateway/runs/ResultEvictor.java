@@ -6,6 +6,7 @@ import io.fenceline.client.flows.FlowApi;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.cluster.blob.BlobWriter;
+import io.fenceline.cluster.gate.PublicationReader;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
@@ -17,16 +18,23 @@ import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.blob.StoreProtocol.RecheckBlobs;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.protocol.cluster.FeatureLevel;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.ProvenanceBlob;
 import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.lease.Lease;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -99,10 +107,7 @@ final class ResultEvictor {
             .stream()
             .map(RevertedGenerations.Entry::datasetId)
             .collect(Collectors.toSet());
-    return cluster
-            .catalog()
-            .find(new CatalogQuery.GetSnapshot(requireNonNull(run.snapshotId())))
-            .isEmpty()
+    return !hasSnapshot(run)
         || FlowDefinition.decode(cluster.gate().getRunSpec(run.runId()).flow().definition())
             .listSourceDatasets()
             .stream()
@@ -110,6 +115,36 @@ final class ResultEvictor {
         || registry.hasAlias(
             new FlowApi.NamedFlow(run.owner(), RunMetadata.decode(run.metadata()).flowName()),
             run.flowId());
+  }
+
+  private boolean hasSnapshot(RunStatus run) {
+    ContentHash snapshotId = run.snapshotId();
+    return snapshotId != null
+        && cluster.catalog().find(new CatalogQuery.GetSnapshot(snapshotId)).isPresent();
+  }
+
+  /** Keeps the publications whose own runs can recompute them. Those may have expired together. */
+  private List<Publication> selectRecomputable(RunStatus run, List<Publication> publications) {
+    var reader = new PublicationReader(cluster.gate(), cluster.blobs());
+    Map<RunId, Boolean> outcomes = new HashMap<>(Map.of(run.runId(), true));
+    return publications.stream()
+        .filter(publication ->
+            reader.splitByRun(run.flowId(), publication).stream()
+                .allMatch(part ->
+                    outcomes.computeIfAbsent(
+                        part.runId(), runId -> hasSnapshot(cluster.gate().getRun(runId)))))
+        .toList();
+  }
+
+  /** Stores otherwise ask about an old blob only every few minutes. A lost request delays it. */
+  private void requestRechecks(List<Publication> evicted) {
+    if (cluster.node().isAtLeast(FeatureLevel.RELEASE_0_7)) {
+      var request =
+          new RecheckBlobs(evicted.stream().map(each -> each.blob().blobId()).distinct().toList());
+      for (NodeStatus store : cluster.node().getNodeDirectory().getNodes(NodeRole.STORE)) {
+        cluster.node().getTransport().send(store.node().address(), request);
+      }
+    }
   }
 
   private void evictWindows(RunStatus run) {
@@ -122,13 +157,15 @@ final class ResultEvictor {
                   run.flowId(),
                   new WindowRange(window, run.windows().end()),
                   cluster.getWallNanos()));
-      for (List<Publication> group : groupPublications(page.publications())) {
+      for (List<Publication> group :
+          groupPublications(selectRecomputable(run, page.publications()))) {
         WindowRange windows = group.getFirst().windows().span(group.getLast().windows());
         if (group.getFirst().eviction() != null) {
           groups.call(new GateCommand.EvictRestoredWindows(shard, run.flowId(), windows));
         } else {
           replaceByHashes(run, windows, group);
         }
+        requestRechecks(group);
       }
       window = page.nextWindow();
     }
@@ -153,11 +190,13 @@ final class ResultEvictor {
   private void replaceByHashes(RunStatus run, WindowRange windows, List<Publication> group) {
     byte[] content =
         ProvenanceBlob.encode(
-            group.stream().map(each -> requireNonNull(each.provenance())).toList(),
+            group.stream()
+                .map(each -> requireNonNull(each.provenance()).withWindows(each.windows()))
+                .toList(),
             group.stream().flatMap(this::readHashes).toList());
     Lease lease =
         groups.call(new GateCommand.AcquireEvictionLease(run.runId(), cluster.node().getNodeId()));
-    // Evictions free space, so they may use the reserve that batch runs leave.
+    // A store admits the blobs of this lease even when it is full, unless it is of release 0.6.0.
     BlobWriter writer =
         BlobWriter.forLease(cluster.blobs(), lease, SpacePriority.CONTINUOUS, Urgency.BACKGROUND);
     writer.commitBlobs(

@@ -3,11 +3,13 @@ package io.fenceline.gateway.runs;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.cluster.gate.PublicationReader;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding.SourceDataset;
+import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
@@ -19,9 +21,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Has evicted windows computed again, by a run that repeats their stored submission. No check of a
- * submission applies to it, and its worker compares each window with the committed hash. Its id
- * follows from the eviction, so readers share it. Thread-safe.
+ * Has evicted windows computed again, by a run that repeats the submission that published them. No
+ * check of a submission applies to it, and its worker compares each window with the committed hash.
+ * Its id follows from the eviction, so readers share it. Thread-safe.
  */
 public final class ResultRestorer {
   /** Shorter than a client's read timeout, so that it gets the cause. The run continues. */
@@ -29,27 +31,50 @@ public final class ResultRestorer {
 
   private static final String KEY_PREFIX = "restoration/";
 
-  private final GateClient gate;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  public ResultRestorer(GateClient gate) {
-    this.gate = gate;
+  private final GateClient gate;
+  private final PublicationReader reader;
+
+  public ResultRestorer(ClusterClients cluster) {
+    gate = cluster.gate();
+    reader = new PublicationReader(gate, cluster.blobs());
   }
 
   /**
    * Replaces each evicted one of {@code publications}, when it is reached, by the restored ones.
+   *
+   * @param waitListener runs after each second of waiting, on the thread that reads the stream
    */
   public Stream<Publication> restorePublications(
-      ContentHash flowId, Stream<Publication> publications) {
-    return publications.flatMap(publication -> {
-      if (!publication.isEvicted()) {
-        return Stream.of(publication);
-      }
-      awaitRestoration(startRestoration(publication));
-      return restorePublications(flowId, gate.streamPublications(flowId, publication.windows()));
-    });
+      ContentHash flowId, Stream<Publication> publications, Runnable waitListener) {
+    return publications.flatMap(publication ->
+        !publication.isEvicted()
+            ? Stream.of(publication)
+            : splitByRun(flowId, publication).stream()
+                .flatMap(part -> {
+                  awaitRestoration(startRestoration(part), waitListener);
+                  return restorePublications(
+                      flowId, gate.streamPublications(flowId, part.windows()), waitListener);
+                }));
   }
 
-  /** Starts the restoration that readers share, or retries it if it has failed. */
+  /**
+   * Splits an evicted publication so that the source run of each part has published its windows.
+   * The runs of one flow can differ in their schemas, snapshots, calendars, owners and retentions.
+   */
+  List<Publication> splitByRun(ContentHash flowId, Publication evicted) {
+    long time = requireNonNull(evicted.eviction()).time();
+    return reader.splitByRun(flowId, evicted).stream()
+        .map(part -> Publication.ofEvicted(part.windows(), evicted.blob(), part.runId(), time))
+        .toList();
+  }
+
+  /**
+   * Starts the restoration that readers share, or retries it if it has failed.
+   *
+   * @param evicted a part from {@link #splitByRun}
+   */
   RunStatus startRestoration(Publication evicted) {
     RunStatus run = submitRestoration(evicted, "");
     return run.state() == RunState.FAILED || run.state() == RunState.CANCELLED
@@ -62,11 +87,12 @@ public final class ResultRestorer {
     return origin != null && origin.key().startsWith(KEY_PREFIX);
   }
 
-  /** Starts a restoration, unless the one with {@code keySuffix} exists. */
+  /** Starts the restoration of a part, unless the one with {@code keySuffix} exists. */
   RunStatus submitRestoration(Publication evicted, String keySuffix) {
     Publication.Eviction eviction = requireNonNull(evicted.eviction());
     RunSpec source = gate.getRunSpec(eviction.sourceRunId());
-    String key = KEY_PREFIX + eviction.time() + "/" + evicted.windows() + keySuffix;
+    String key =
+        KEY_PREFIX + eviction.time() + "/" + evicted.windows() + "/" + source.runId() + keySuffix;
     var links = new RunLinks(List.of(), false, new RunLinks.Origin(source.runId(), key), null);
     return gate.submitRun(
         new RunSpec(
@@ -90,11 +116,14 @@ public final class ResultRestorer {
             false));
   }
 
-  private void awaitRestoration(RunStatus started) {
+  private void awaitRestoration(RunStatus started, Runnable waitListener) {
     long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
     RunStatus run = started;
     while (run.state() == RunState.RUNNING && deadlineNanos - System.nanoTime() > 0) {
-      run = gate.awaitRun(run.runId(), MAX_WAIT.dividedBy(3));
+      run = gate.awaitRun(run.runId(), POLL_INTERVAL);
+      if (run.state() == RunState.RUNNING) {
+        waitListener.run();
+      }
     }
     RunFailure failure = run.failure();
     if (failure != null) {

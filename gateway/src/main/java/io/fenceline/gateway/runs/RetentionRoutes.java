@@ -55,10 +55,11 @@ public final class RetentionRoutes implements RouteGroup {
         .call(
             new GateCommand.PinWindows(
                 run.runId().getGroupId(), run.flowId(), run.windows(), run.runId()));
-    var restorer = new ResultRestorer(gate);
+    var restorer = new ResultRestorer(cluster);
     return new RunApi.PinResult(
         gate.streamPublications(run.flowId(), run.windows())
             .filter(Publication::isEvicted)
+            .flatMap(evicted -> restorer.splitByRun(run.flowId(), evicted).stream())
             .map(evicted -> restorer.startRestoration(evicted).runId().text())
             .toList());
   }

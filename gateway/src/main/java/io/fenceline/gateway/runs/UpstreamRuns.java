@@ -180,10 +180,12 @@ final class UpstreamRuns {
    */
   private Optional<RunId> restoreEvictedWindows(
       RunningRun reader, UpstreamLink link, FlowState state) {
+    var restorer = new ResultRestorer(cluster);
     return state.unstored().stream()
         .flatMap(windows -> cluster.gate().streamPublications(link.flowId(), windows))
         .filter(Publication::isEvicted)
         .findFirst()
+        .map(evicted -> restorer.splitByRun(link.flowId(), evicted).getFirst())
         .map(evicted ->
             state.runs().stream()
                 .map(RunningRun::status)
@@ -191,9 +193,8 @@ final class UpstreamRuns {
                     ResultRestorer.isRestoration(run) && run.windows().contains(evicted.windows()))
                 .findFirst()
                 .orElseGet(() ->
-                    new ResultRestorer(cluster.gate())
-                        .submitRestoration(
-                            evicted, "/" + reader.status().runId() + "/" + reader.retryCount())))
+                    restorer.submitRestoration(
+                        evicted, "/" + reader.status().runId() + "/" + reader.retryCount())))
         .map(run -> checkNotFailed(run, link).runId());
   }
 

@@ -132,6 +132,24 @@ class WindowReaderTest {
     return values;
   }
 
+  @Test
+  void listsReplacedBlobsAgainAfterEachPauseOfTheConsumer() throws IOException {
+    storage.publishWindows(900, 960);
+
+    List<Long> values =
+        downloadValues(window -> {
+          if (window == 10) {
+            storage.publishWindows(900, 930);
+            storage.publishWindows(930, 960);
+          } else if (window == 905) {
+            storage.publishWindows(930, 945);
+            storage.publishWindows(945, 960);
+          }
+        });
+
+    assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
+  }
+
   /** The last window is alone in its fetch; the other ranges end inside a batch of blobs. */
   @ParameterizedTest
   @CsvSource({"0, 600", "500, 900", "0, 961"})

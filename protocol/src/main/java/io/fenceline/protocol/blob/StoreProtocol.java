@@ -173,6 +173,9 @@ public final class StoreProtocol {
    */
   public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
 
+  /** Makes the store ask now for the verdicts on those of the committed blobs that it has. */
+  public record RecheckBlobs(List<BlobId> blobIds) implements Request<Ack> {}
+
   /**
    * Sent by a restore. Resumes the reads that wait for {@code handledBlobIds}. With {@code
    * takesBlobs}, it waits up to a second for reads of other blobs that the store lacks, and returns

@@ -15,4 +15,8 @@ public record Provenance(
     InputState inputs,
     NodeId workerId,
     long fenceToken,
-    long commitTime) {}
+    long commitTime) {
+  public Provenance withWindows(WindowRange newWindows) {
+    return new Provenance(newWindows, runId, inputs, workerId, fenceToken, commitTime);
+  }
+}

@@ -30,9 +30,9 @@ public record Publication(
   /**
    * The last eviction of some windows.
    *
-   * @param sourceRunId a run whose submission computes them again
+   * @param sourceRunId the run that published the first of them. Their provenance names each one's
    * @param restoredOwner the user toward whose quota the restored blob counts. Null while they are
-   *     evicted, and if that blob holds other windows too, so that it cannot be evicted again
+   *     evicted, and if that blob holds other windows too
    */
   public record Eviction(RunId sourceRunId, long time, @Nullable String restoredOwner) {}
 

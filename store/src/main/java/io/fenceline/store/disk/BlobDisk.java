@@ -59,7 +59,10 @@ public final class BlobDisk implements Closeable {
   /** The large blobs of one urgency that are written at once. */
   private static final int MAX_LARGE_WRITE_COUNT = 8;
 
-  /** Left free for rewriting packs, and for other nodes' logs on the same file system. */
+  /**
+   * Left free for evictions, for rewriting packs, and for other nodes' logs on the same file
+   * system.
+   */
   private static final long RESERVED_BYTE_COUNT = 256 << 20;
 
   private interface Write {
@@ -288,12 +291,19 @@ public final class BlobDisk implements Closeable {
   }
 
   public long getFreeByteCount() {
+    return Math.max(0, computeBalance());
+  }
+
+  /** An eviction must write before it frees space, so it may exceed {@link #getFreeByteCount}. */
+  public long getEvictionByteCount() {
+    return Math.max(0, computeBalance() + RESERVED_BYTE_COUNT / 2);
+  }
+
+  private long computeBalance() {
     try {
-      return Math.max(
-          0,
-          Math.min(
-              capacityByteCount - getStoredByteCount(),
-              fileStore.getUsableSpace() - RESERVED_BYTE_COUNT));
+      return Math.min(
+          capacityByteCount - getStoredByteCount(),
+          fileStore.getUsableSpace() - RESERVED_BYTE_COUNT);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -344,7 +354,7 @@ public final class BlobDisk implements Closeable {
           var queueTime = new PhaseTimes(Map.of(Phase.QUEUE, System.nanoTime() - arrivalNanos));
           try (var _ = Trace.start();
               var _ = Trace.enterPhase(Phase.FSYNC)) {
-            runWrite(entry.header().byteCount(), () -> writes.writer().appendBlob(entry));
+            runWrite(List.of(entry), () -> writes.writer().appendBlob(entry));
             largeWriteListener.accept(urgency, queueTime.addTimes(Trace.readTimes()));
           }
           return Ack.INSTANCE;
@@ -356,14 +366,15 @@ public final class BlobDisk implements Closeable {
     var appender = new PackAppender(directory, SHARED_PACK_BYTE_COUNT, Caching.PAGE_CACHE, urgency);
     writers.add(appender);
     return new WriteQueue(
-        queueExecutor,
-        entries ->
-            runWrite(
-                entries.stream().mapToLong(entry -> entry.header().byteCount()).sum(),
-                () -> appender.appendBlobs(entries)));
+        queueExecutor, entries -> runWrite(entries, () -> appender.appendBlobs(entries)));
   }
 
-  private void runWrite(long byteCount, Write write) {
+  private void runWrite(List<PackAppender.Entry> entries, Write write) {
+    long byteCount =
+        entries.stream()
+            .filter(entry -> !entry.header().blobId().isOfEviction())
+            .mapToLong(entry -> entry.header().byteCount())
+            .sum();
     checkFreeSpace(byteCount);
     try (var _ = stallTimer.startOperation(0)) {
       write.appendBlobs();

@@ -1,11 +1,13 @@
 package io.fenceline.testing.pipeline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.ParquetApi.ResultUrlRequest;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
@@ -29,7 +31,9 @@ import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.FeedSeeder;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
@@ -114,6 +118,16 @@ class RetentionIT {
             .map(name -> client.runFlow(createRequest(name, name.length() + 100).build()))
             .toList();
     client.setAlias("aliased@1", "production", null);
+    Run refused =
+        client.runFlow(
+            RunRequest.builder(
+                    FLOW.formatted("aliased", 108).replace("output mean", "output other"))
+                .setFrom(END.minusSeconds(60))
+                .setRetain(Duration.ofSeconds(3))
+                .build());
+    assertThatThrownBy(() -> client.setAlias("aliased@2", "production", null))
+        .hasMessageContaining("use another alias");
+    awaitEviction(CLUSTER, refused);
     runs.subList(0, 2).forEach(run -> awaitEviction(CLUSTER, run));
 
     CLUSTER.runCli("results", "pin", runs.getFirst().runId()).requireOutput();
@@ -167,6 +181,67 @@ class RetentionIT {
                 .build());
 
     assertThat(client.readHashes(readerRun.runId())).hasSizeGreaterThan(500);
+    assertThat(listPublications(CLUSTER, run)).anyMatch(Publication::isEvicted);
+    CLUSTER.runCli("results", "verify", run.runId()).requireOutput();
+  }
+
+  @Test
+  void eachWindowIsRestoredByTheRunThatPublishedIt() {
+    var pipelines = new Pipelines(CLUSTER);
+    String text = "input firms\nbar 1d\ndelay 0s\noutput assets = last(firms.price)\n";
+    // The first run's definition reads an int64, and fails at the value of the second.
+    pipelines.importRows(
+        "firms", List.of("A,2024-01-01T00:00Z,2024-01-01T00:00Z,8"), "--type=price=int64");
+    CLUSTER.runCli("snapshot", "seal", "firms").requireOutput();
+    // Both runs expire together, so that one blob has the hashes of both.
+    RunRequest.Builder request = RunRequest.builder(text).setRetain(Duration.ofSeconds(8));
+    Run first = CLUSTER.getClient().runFlow(request.build());
+    pipelines.importRows(
+        "firms", List.of("A,2024-01-02T00:00Z,2024-01-02T00:00Z,1.5e16"), "--type=price=float64");
+    CLUSTER.runCli("snapshot", "seal", "firms").requireOutput();
+    Run second = CLUSTER.getClient().runFlow(request.build());
+    List<String> expected = pipelines.readRows(second.runId());
+
+    awaitEviction(CLUSTER, second);
+
+    assertThat(second.flowId()).isEqualTo(first.flowId());
+    assertThat(pipelines.readRows(second.runId())).isEqualTo(expected).hasSize(2);
+  }
+
+  @Test
+  void rerunOverEvictedAndNewWindowsIsEvictedAndRestored() {
+    FencelineClient client = CLUSTER.getClient();
+    RunRequest.Builder request = createRequest("extended", 13).setFrom(END.minusSeconds(100));
+    awaitEviction(CLUSTER, client.runFlow(request.setTo(END.minusSeconds(50)).build()));
+    Run rerun = client.runFlow(request.setTo(END).build());
+    var expected = client.readHashes(rerun.runId());
+
+    awaitEviction(CLUSTER, rerun);
+
+    assertThat(client.readHashes(rerun.runId())).isEqualTo(expected).hasSize(100);
+  }
+
+  @Test
+  void subscriptionSendsHeartbeatsDuringARestoration() throws IOException {
+    Run run =
+        CLUSTER
+            .getClient()
+            .runFlow(createRequest("beating", 17).setFrom(END.minusSeconds(5)).build());
+    awaitEviction(CLUSTER, run);
+    NodeProcess worker = CLUSTER.listNodes(NodeRole.WORKER).getFirst();
+    worker.kill();
+
+    var request = ResultApi.SubscribeRequest.of(run.runId());
+    try (var events =
+        new BufferedReader(
+            new InputStreamReader(
+                CLUSTER.getClient().getConnection().openStream(ResultApi.SUBSCRIBE, request),
+                UTF_8))) {
+      // After the start event, each line is a heartbeat.
+      assertThat(events.lines().skip(1).limit(2)).containsExactly("{}", "{}");
+    } finally {
+      CLUSTER.startNode(worker);
+    }
   }
 
   @Test
