@@ -29,4 +29,4 @@ Only the chosen options were built.
 
 ## Test
 
-`RetentionModelTest` applies random runs, streams, pins, expiries and restarts to a shard. After each step, every published window is visible once and every kept window is stored. At the end, only pinned windows are stored, every other blob is dead, and without pins the usage is 0. Reverts and calendar changes need workers, so `RetentionIT` and `CalendarRecomputationIT` cover them on clusters. The deterministic simulation has no evictions yet.
+`RetentionModelTest` applies random runs, streams, pins, expiries and restarts to a shard. After each step, every published window is visible once and every kept window is stored. At the end, only pinned windows are stored, every other blob is dead, and without pins the usage is 0. Reverts and calendar changes need workers, so `RetentionIT` and `CalendarRecomputationIT` cover them on clusters. The negative seeds of the deterministic simulation add retentions and two evicting gateways to its faults.

@@ -15,6 +15,7 @@ import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitRollUps;
 import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
+import io.fenceline.protocol.gate.GateCommand.EvictWindows;
 import io.fenceline.protocol.gate.GateCommand.FailAttempt;
 import io.fenceline.protocol.gate.GateCommand.RollUp;
 import io.fenceline.protocol.gate.GateCommand.SliceCommit;
@@ -111,6 +112,10 @@ final class LogChecker {
       case GateEntry.Command(CommitSharedBlob commit) ->
           observeSharedBlob(commit, (List<?>) reply, time);
       case GateEntry.Command(CommitRollUps commit) -> observeRollUps(commit, time);
+      case GateEntry.Command(EvictWindows eviction) -> {
+        observeBlob(eviction.hashBlob().blobId(), time);
+        forgetSlices(eviction.flowId(), eviction.windows());
+      }
       default -> {}
     }
   }
@@ -194,12 +199,15 @@ final class LogChecker {
   private void observeRollUps(CommitRollUps commit, LogTime time) {
     for (RollUp rollUp : commit.rollUps()) {
       observeBlob(rollUp.blob().blobId(), time);
-      referencedSlices
-          .values()
-          .removeIf(slice ->
-              slice.flowId().equals(getFlowId(commit.lease()))
-                  && !slice.windows().intersect(rollUp.windows()).isEmpty());
+      forgetSlices(getFlowId(commit.lease()), rollUp.windows());
     }
+  }
+
+  private void forgetSlices(ContentHash flowId, WindowRange windows) {
+    referencedSlices
+        .values()
+        .removeIf(slice ->
+            slice.flowId().equals(flowId) && !slice.windows().intersect(windows).isEmpty());
   }
 
   private ContentHash getFlowId(Lease lease) {

@@ -58,7 +58,8 @@ final class SimulatedAnalyst {
         cluster.network.callGroup(process, new CancelRun(spec.runId()), _ -> {});
       }
     }
-    process.schedule(loop.drawDuration(50, 12_000), () -> act(datasetId));
+    process.schedule(
+        loop.drawDuration(50, cluster.hasEvictions ? 4_000 : 12_000), () -> act(datasetId));
   }
 
   /**
@@ -99,33 +100,38 @@ final class SimulatedAnalyst {
             "key-" + submissionCount++);
     double replaySpeed = mode == RunMode.REPLAY ? loop.drawInt(0, 1) : 0;
     boolean recompute = mode == RunMode.BATCH && loop.drawBoolean(0.3);
-    return new RunSpec(
-        runId,
-        "analyst-" + loop.drawInt(0, 1),
-        flow,
-        null,
-        mode,
-        windows,
-        recompute,
-        replaySpeed,
-        new byte[0],
-        null,
-        null);
+    var spec =
+        new RunSpec(
+            runId,
+            "analyst-" + loop.drawInt(0, 1),
+            flow,
+            null,
+            mode,
+            windows,
+            recompute,
+            replaySpeed,
+            new byte[0],
+            null,
+            null);
+    return cluster.hasEvictions && !spec.isStream()
+        ? spec.withRetention(loop.drawDuration(1, 3_000))
+        : spec;
   }
 
   private static RunSpec createRepeat(RunSpec spec) {
     return new RunSpec(
-        spec.runId(),
-        spec.owner(),
-        spec.flow(),
-        null,
-        spec.mode(),
-        spec.windows(),
-        spec.recompute(),
-        spec.replaySpeed(),
-        new byte[] {1},
-        null,
-        null);
+            spec.runId(),
+            spec.owner(),
+            spec.flow(),
+            null,
+            spec.mode(),
+            spec.windows(),
+            spec.recompute(),
+            spec.replaySpeed(),
+            new byte[] {1},
+            null,
+            null)
+        .withRetention(spec.retentionNanos());
   }
 
   private void startRun(RunSpec spec, RunRequest<RunStatus> request) {

@@ -129,10 +129,25 @@ final class SimulatedAttempt {
         values,
         blob -> {
           var part = new OutputPart(windows, blob, new InputState(ContentHash.ZERO, List.of()));
-          callGroup(
+          cluster.network.callGroup(
+              process,
               new CommitOutput(lease, List.of(part)),
-              result -> finishCommit(windows, values, result));
+              result -> finishCommit(windows, values, result),
+              failure -> {
+                if (failure.getErrorCode() == ErrorCode.SEQUENCE_CONFLICT) {
+                  restoreWindows(part, values);
+                } else {
+                  failAttempt(failure);
+                }
+              });
         });
+  }
+
+  private void restoreWindows(OutputPart part, WindowValues values) {
+    cluster.readChecker.observeValues(assignment.run().flow().flowId(), part.windows(), values);
+    callGroup(
+        new CommitOutput(lease, List.of(part), null, null, true),
+        result -> finishCommit(part.windows(), values, result));
   }
 
   private void finishCommit(WindowRange windows, WindowValues values, CommitResult result) {

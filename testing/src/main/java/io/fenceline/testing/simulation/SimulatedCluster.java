@@ -28,6 +28,10 @@ final class SimulatedCluster {
   final LogChecker logChecker;
   final ReadChecker readChecker = new ReadChecker(this);
   final int shardCount;
+
+  /** Whether runs have retentions, which they do with a negative seed. */
+  final boolean hasEvictions;
+
   final SimulatedGroup<CatalogEntry, CatalogMachine> catalogGroup;
   final List<SimulatedGroup<GateEntry, GateMachine>> gateGroups = new ArrayList<>();
   final SimulatedStores stores;
@@ -39,6 +43,7 @@ final class SimulatedCluster {
   final Map<ContentHash, Long> acknowledgedKnownTimes = new LinkedHashMap<>();
 
   SimulatedCluster(long seed) {
+    hasEvictions = seed < 0;
     loop = new EventLoop(seed);
     violations = new Violations(loop);
     network = new Network(loop, violations);
@@ -92,6 +97,9 @@ final class SimulatedCluster {
       SimulatedProcess gateway = addProcess("gateway-", gatewayProcesses);
       gateway.onStart(
           new SimulatedProducer(gateway, this, "producer-" + loop.drawInt(0, 1))::openSession);
+      if (hasEvictions) {
+        gateway.onStart(new SimulatedEvictor(gateway, this)::start);
+      }
     }
     gatewayProcesses
         .getFirst()

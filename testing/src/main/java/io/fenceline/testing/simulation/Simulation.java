@@ -162,7 +162,11 @@ public final class Simulation {
       referencedBlobs.add(publication.blob());
       if (publication.provenanceBlob() != null) {
         referencedBlobs.add(publication.provenanceBlob());
-        addCount("roll_ups", 1);
+        addCount(
+            publication.isRollUp()
+                ? "roll_ups"
+                : publication.isEvicted() ? "evictions" : "restorations",
+            1);
       }
     }
   }

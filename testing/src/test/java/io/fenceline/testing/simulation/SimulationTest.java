@@ -12,11 +12,7 @@ class SimulationTest {
   void everyInvariantHoldsForEverySeed() {
     SeedSweep sweep = SeedSweep.runSeeds(0, SEED_COUNT);
 
-    assertThat(
-            sweep.failures().stream()
-                .limit(10)
-                .map(report -> "seed " + report.seed() + ": " + report.violations()))
-        .isEmpty();
+    assertNoViolation(sweep);
     List<String> situations =
         List.of(
             "commit_rejected",
@@ -34,6 +30,22 @@ class SimulationTest {
     assertThat(situations)
         .as("situations that the seeds must reach")
         .allMatch(name -> sweep.counts().getOrDefault(name, 0L) > 0);
+  }
+
+  @Test
+  void everyInvariantHoldsWithEvictions() {
+    SeedSweep sweep = SeedSweep.runSeeds(-SEED_COUNT / 4, SEED_COUNT / 4);
+
+    assertNoViolation(sweep);
+    assertThat(sweep.counts()).containsKeys("evictions", "restorations");
+  }
+
+  private static void assertNoViolation(SeedSweep sweep) {
+    assertThat(
+            sweep.failures().stream()
+                .limit(10)
+                .map(report -> "seed " + report.seed() + ": " + report.violations()))
+        .isEmpty();
   }
 
   @Test
