@@ -44,5 +44,5 @@ In each case two valid inputs with different meanings have the same bytes. [Spec
 - A file that is byte for byte an export of the strings `"9.5"` gets a string column, with a note. Strings lose nothing, and a flow that computes with them does not compile.
 - Integers after unknown markers stay text, because `I`, `4` and `7` are also trade conditions. A single JSON string such as `"9.5"` stays text with a note.
 - `prices.csv`, named without a directory, gets the key `prices`, because the gateway sees nothing else.
-- After a restart, and in Kafka, a feed whose dates are written as midnights is not checked again for times of day, because its batch equals one of real midnights.
+- In Kafka, a feed whose dates are written as midnights is not checked again for times of day, because its batch equals one of real midnights.
 - A limit of 32 bits in a batch of one row has no neighbors, so a counter that passes it there is refused until it has its `--type`.

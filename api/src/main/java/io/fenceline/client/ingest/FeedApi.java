@@ -111,11 +111,16 @@ public final class FeedApi {
   /** Every sequence below {@code nextSequence} is committed. */
   public record ProducerState(long fenceToken, long nextSequence) {}
 
-  /** With {@code withSpecs}, the response also has the dataset's stored specifications. */
+  /**
+   * @param withSpecs whether the response also has the dataset's stored specifications
+   * @param midnight if it is given, the response says whether the dataset has other times of day
+   */
   public record SchemaRequest(
-      String dataset, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withSpecs) {
+      String dataset,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withSpecs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant midnight) {
     public SchemaRequest(String dataset) {
-      this(dataset, false);
+      this(dataset, false, null);
     }
   }
 
@@ -129,7 +134,8 @@ public final class FeedApi {
       List<Schema.Column> columns,
       @Nullable Repeats repeats,
       @Nullable Integer batchIntervalMillis,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ImportApi.SourceSpec> specs) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ImportApi.SourceSpec> specs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasTimesOfDay) {
     public FeedSchema {
       specs = List.copyOf(requireNonNullElse(specs, List.of()));
     }

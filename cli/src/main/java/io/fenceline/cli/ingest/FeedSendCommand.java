@@ -13,6 +13,7 @@ import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.feed.FeedDecoder;
@@ -95,6 +96,7 @@ public final class FeedSendCommand extends ClientCommand {
       var decoder =
           new FeedDecoder(new Schema(feed.schema.columns()), options)
               .skipHolidayRows()
+              .checkMidnights(feed::hasTimesOfDay)
               .reportNotes(note -> {
                 if (notes.add(note)) {
                   printStatus("Note: " + note);
@@ -165,9 +167,14 @@ public final class FeedSendCommand extends ClientCommand {
 
     LazyFeed(FencelineClient client, ReadOptions given) {
       this.client = client;
-      var request = new FeedApi.SchemaRequest(dataset, spec.getName() != null);
+      var request = new FeedApi.SchemaRequest(dataset, spec.getName() != null, null);
       schema = client.getConnection().call(FeedApi.GET_SCHEMA, request);
       feedSpec = FeedSpec.resolve(spec.getName(), given, schema::specs);
+    }
+
+    boolean hasTimesOfDay(long midnight) {
+      var request = new FeedApi.SchemaRequest(dataset, false, Times.toInstant(midnight));
+      return client.getConnection().call(FeedApi.GET_SCHEMA, request).hasTimesOfDay();
     }
 
     long getRowCount() {

@@ -30,6 +30,7 @@ import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.FeedSpec;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.feed.StoredTimesOfDay;
 import io.fenceline.ingest.importer.KeyPaths;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.importer.SpecRegistry;
@@ -72,19 +73,21 @@ final class FeedRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(
-        FeedApi.GET_SCHEMA,
-        (_, request) ->
-            new FeedApi.FeedSchema(
-                context.getSchema(request.dataset()).columns(),
-                context.findRepeats(request.dataset(), null),
-                context.catalog().call(new GetBatchInterval(request.dataset())),
-                request.withSpecs()
-                    ? SpecRegistry.describeSpecs(context, request.dataset())
-                    : List.of()));
+    router.add(FeedApi.GET_SCHEMA, (_, request) -> describeSchema(request));
     router.add(FeedApi.OPEN, this::openProducer);
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
+  }
+
+  private FeedApi.FeedSchema describeSchema(FeedApi.SchemaRequest request) {
+    String dataset = request.dataset();
+    return new FeedApi.FeedSchema(
+        context.getSchema(dataset).columns(),
+        context.findRepeats(dataset, null),
+        context.catalog().call(new GetBatchInterval(dataset)),
+        request.withSpecs() ? SpecRegistry.describeSpecs(context, dataset) : List.of(),
+        request.midnight() != null
+            && StoredTimesOfDay.hasOtherTime(context, dataset, Times.toNanos(request.midnight())));
   }
 
   private ProducerState openProducer(HttpCall call, OpenProducerRequest request) {
@@ -186,6 +189,8 @@ final class FeedRoutes implements RouteGroup {
                     options,
                     () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
                 .skipHolidayRows()
+                .checkMidnights(
+                    midnight -> StoredTimesOfDay.hasOtherTime(context, request.dataset(), midnight))
                 .reportNotes(notes)
                 .decodeBatch(file);
     long sentRecordId = batch.recordIds()[0];

@@ -23,6 +23,7 @@ import io.fenceline.ingest.mapping.TimeRules;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,8 +35,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the files of one feed into batches without known times. A column's type is that of the
@@ -43,6 +46,9 @@ import java.util.stream.IntStream;
  * field or has an untyped one, the batch has {@link SourceMetadata#COLUMN_NAMES}. Not thread-safe.
  */
 public final class FeedDecoder {
+  /** Every local midnight is a multiple of this. */
+  private static final long ZONE_OFFSET_STEP_NANOS = Duration.ofMinutes(15).toNanos();
+
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
   private boolean checksKnownColumns;
@@ -52,6 +58,7 @@ public final class FeedDecoder {
   /** Whether this decoder has read all rows of the dataset, and they are all at midnight. */
   private boolean hasOnlyMidnights;
 
+  private @Nullable LongPredicate hasStoredTimesOfDay;
   private Consumer<String> notes = _ -> {};
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
@@ -96,6 +103,15 @@ public final class FeedDecoder {
     return this;
   }
 
+  /**
+   * Refuses midnights beside a column of times of day, unless {@code hasStoredTimesOfDay} accepts
+   * one of those midnights. See {@link StoredTimesOfDay}.
+   */
+  public FeedDecoder checkMidnights(LongPredicate hasStoredTimesOfDay) {
+    this.hasStoredTimesOfDay = hasStoredTimesOfDay;
+    return this;
+  }
+
   /** Leaves out the {@link HolidayRows}. */
   public FeedDecoder skipHolidayRows() {
     skipsHolidayRows = true;
@@ -117,7 +133,7 @@ public final class FeedDecoder {
     SourceFile file = table.getFile();
     try (table) {
       table.addAbsentColumns(listAbsentNames);
-      ColumnMapping mapping = ColumnMapping.resolve(table, options);
+      ColumnMapping mapping = ColumnMapping.resolveForFeed(table, options);
 
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns.values())), options);
       resolver.acceptOmittedColumns();
@@ -161,10 +177,12 @@ public final class FeedDecoder {
         if (batch.rowCount() > 0 && batch.eventTimes()[0] % Times.SECOND != 0) {
           // No date has a fraction of a second, so a batch of ticks is not parsed again.
           hasOnlyMidnights = false;
+          hasStoredTimesOfDay = null;
         } else if (options.format() != InputFormat.NATIVE) {
           checkOptions(() ->
               checkTimesOfDay(
                   file, mapping, rows, hasNewValues ? untypedIndexes.values() : List.of()));
+          checkAgainstStoredTimes(file, mapping, rows, batch.eventTimes()[0]);
         }
         if (needsSampleCheck && (checksNumbers || hasNewValues)) {
           if (table.suggestsDecimalComma()) {
@@ -278,12 +296,40 @@ public final class FeedDecoder {
     TimeRules rules = TimeRules.createForFeed(options);
     hasOnlyMidnights = hasOnlyMidnights && TimeOfDayCheck.hasOnlyMidnights(rules, mapping, chunk);
     if (hasOnlyMidnights || TimeOfDayCheck.hasOnlyDates(rules, mapping, chunk)) {
-      TimeOfDayCheck.checkColumns(rules, mapping, chunk, mapping.valueIndexes());
-      TimeOfDayCheck.checkUnselectedColumns(rules, file, mapping, chunk);
+      checkAllColumns(rules, file, mapping, chunk);
     } else if (!newIndexes.isEmpty()) {
       // A batch of timestamps can have only midnights, so the dataset's columns are not checked.
       TimeOfDayCheck.checkColumns(rules, mapping, chunk, newIndexes);
     }
+  }
+
+  /** The dataset is consulted only for a batch that would be refused as one of dates. */
+  private void checkAgainstStoredTimes(
+      SourceFile file, ColumnMapping mapping, SourceChunk chunk, long firstTime) {
+    if (hasStoredTimesOfDay == null) {
+      return;
+    }
+    TimeRules rules = TimeRules.createForFeed(options);
+    if (firstTime % ZONE_OFFSET_STEP_NANOS != 0
+        || !TimeOfDayCheck.hasOnlyMidnights(rules, mapping, chunk)) {
+      // The dataset may not have this batch yet when a later one is checked.
+      hasStoredTimesOfDay = null;
+      return;
+    }
+    try {
+      checkOptions(() -> checkAllColumns(rules, file, mapping, chunk));
+    } catch (FencelineException e) {
+      if (!hasStoredTimesOfDay.test(firstTime)) {
+        throw e;
+      }
+      hasStoredTimesOfDay = null;
+    }
+  }
+
+  private static void checkAllColumns(
+      TimeRules rules, SourceFile file, ColumnMapping mapping, SourceChunk chunk) {
+    TimeOfDayCheck.checkColumns(rules, mapping, chunk, mapping.valueIndexes());
+    TimeOfDayCheck.checkUnselectedColumns(rules, file, mapping, chunk);
   }
 
   /** Applies an import's {@code check} to valid rows. A failure is the options' fault. */

@@ -71,7 +71,7 @@ public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
       premises.checkEncoding(file);
       try (TableReader table = TableReader.open(file, options.withoutFooter())) {
         if (table.findDelimiter().isPresent()) {
-          premises.checkLayout(table, ColumnMapping.resolve(table, options));
+          premises.checkLayout(table, ColumnMapping.resolveForFeed(table, options));
         }
       }
     } catch (FencelineException e) {

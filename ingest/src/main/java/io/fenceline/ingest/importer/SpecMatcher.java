@@ -143,10 +143,7 @@ final class SpecMatcher {
     if (given.knownAt() != null && !flags.hasKnownAt()) {
       // A file that has the column of known times is refused, instead of storing it as a value.
       String column = getOptions(flags).knownTime();
-      return flags.withoutKnownTimes(
-          column != null
-              && Stream.concat(Stream.of(column), Stream.of(column.split(",", -1)))
-                  .anyMatch(name -> ColumnNames.hasMatch(names, name)));
+      return flags.withoutKnownTimes(column != null && ColumnMapping.hasTimeColumn(names, column));
     }
     return flags.hasKnownTimeRule() && ColumnNames.hasMatch(names, ReadOptions.KNOWN_TIME)
         ? flags.withoutKnownTimes(false)

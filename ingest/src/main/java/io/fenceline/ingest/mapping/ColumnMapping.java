@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Records;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceFile;
@@ -39,6 +40,20 @@ public record ColumnMapping(
     ColumnMapping mapping = assignColumns(table, options);
     mapping.refuseSkippedData(table, options);
     return mapping;
+  }
+
+  /** As {@link #resolve}. A feed ignores the column of known times, so its rows may lack it. */
+  public static ColumnMapping resolveForFeed(TableReader table, ReadOptions options) {
+    String name = options.knownTime();
+    boolean isAbsent = name != null && !hasTimeColumn(table.getColumnNames(), name);
+    return resolve(
+        table, isAbsent ? Records.replaceComponent(options, "knownTime", null) : options);
+  }
+
+  /** Tells whether {@code names} have any of the columns that the value of a time flag lists. */
+  public static boolean hasTimeColumn(List<String> names, String flagValue) {
+    return Stream.concat(Stream.of(flagValue), Stream.of(flagValue.split(",", -1)))
+        .anyMatch(name -> ColumnNames.hasMatch(names, name));
   }
 
   /** Makes {@code table} refuse a header or footer row that has a valid event time. */

@@ -39,6 +39,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -235,6 +236,30 @@ class RepeatedRowsIT {
         text.formatted("C"),
         () -> sendJsonLines("fed", "D", "'price': 1, 'size': 300").requireOutput());
     assertThat(cluster.getClient().getDataset("fed").rowCount()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedFeedRefusesMidnightsBesideTimesUnlessItsDatasetHasTimesOfDay(boolean isHourly) {
+    String dataset = "midnights_" + isHourly;
+    Function<String, CliResult> sendRows =
+        rows ->
+            cluster.runCli(
+                "feed",
+                "send",
+                dataset,
+                cluster.writeFile(
+                    "rows-" + fileCount++ + ".csv", "symbol,event_time,Time\n" + rows),
+                "--timezone=America/New_York",
+                "--repeats=revisions");
+    String times = isHourly ? "2024-01-02 00:00,2024-01-02 05:00," : "2024-01-02 00:00,";
+    sendRows
+        .apply((times + "2024-07-01 00:00,").replaceAll("([^,]+),", "A,$1,00:00:00\n"))
+        .requireOutput();
+
+    CliResult result = sendRows.apply("A,2024-07-02 00:00:00,09:30:00\n");
+
+    assertThat(result.stderr()).contains(isHourly ? "Sent 1 rows" : "--event-time event_time,Time");
   }
 
   @Test

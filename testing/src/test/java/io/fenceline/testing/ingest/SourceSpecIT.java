@@ -464,6 +464,18 @@ class SourceSpecIT {
   }
 
   @Test
+  void feedsByASpecificationWithoutItsColumnOfKnownTimes() {
+    String history = "symbol,event_time,seen,x\nA,2024-01-02 10:00,2024-01-02 10:01,1\n";
+    requireStatus(
+        importText("unseen", history, "--known-time seen --timezone Asia/Tokyo --repeats records"));
+    Path file = cluster.writeFile("unseen.csv", "symbol,event_time,x\nA,2024-01-03 10:00,2\n");
+
+    cluster.runCli("feed", "send", "unseen", file, "--spec=default").requireOutput();
+
+    assertThat(exportRows("unseen")).endsWith("A 2024-01-03T01:00:00Z 2");
+  }
+
+  @Test
   void refusesAKeyThatAFeedTookFromTheDirectoryOfAnotherSeries(@TempDir Path directory)
       throws IOException {
     List<Path> files = new ArrayList<>();
