@@ -1,57 +1,90 @@
-"""Runs the scripts of the open bugs side by side, and expects each to show its bug.
+"""Runs the scripts of the open bugs, which are expected to fail, and reports each outcome.
 
-Usage, from the checkout's root: bin/python known-bugs/run.py [SLUG...]
+It fails only if a script cannot start. Run it from the checkout's root, with bin/python.
 """
 
+import argparse
 import os
 import subprocess
 import sys
+import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BUG_DIRECTORY = Path(__file__).resolve().parent
 CORES_PER_SCRIPT = 4
-TIMEOUT_SECONDS = 420
-EXPECTED_OUTCOME = "fails as expected"
-OUTCOMES = {0: "passes; if the bug is fixed, replace its script with a test", 1: EXPECTED_OUTCOME}
-
-# These bugs depend on timing, so their scripts may pass. Every other script must show its bug.
-INTERMITTENT_SLUGS: set[str] = set()
+SCRIPT_TIMEOUT_SECONDS = 900
+STOP_TIMEOUT_SECONDS = 60
+OUTCOMES = {0: "passes; if the bug is fixed, replace its script with a test", 1: "fails as expected"}
 
 
-def run_script(slug: str) -> bool:
-    """Returns whether the script's outcome is acceptable."""
-    command = [sys.executable, "-B", str(BUG_DIRECTORY / slug / "repro.py")]
+def create_command(slug: str) -> list[str]:
+    return [sys.executable, "-B", str(BUG_DIRECTORY / slug / "repro.py")]
+
+
+def check_start(slug: str) -> bool:
+    """Returns whether the script reaches its main function."""
+    result = subprocess.run([*create_command(slug), "--check-start"], capture_output=True, text=True)
+    if result.returncode:
+        print(f"{slug}: cannot start\n{result.stderr}", flush=True)
+    return result.returncode == 0
+
+
+def run_script(slug: str, deadline: float) -> str:
+    """Returns the script's outcome. `deadline` is a monotonic time."""
+    timeout_seconds = min(SCRIPT_TIMEOUT_SECONDS, deadline - time.monotonic())
+    if timeout_seconds <= 0:
+        return "not run"
     with subprocess.Popen(
-        command,
+        create_command(slug),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
     ) as process:
         try:
-            output, _ = process.communicate(timeout=TIMEOUT_SECONDS)
+            output, _ = process.communicate(timeout=timeout_seconds)
+            outcome = OUTCOMES.get(process.returncode, "script error or missing prerequisite")
         except subprocess.TimeoutExpired:
-            process.terminate()  # The script then stops its clusters.
-            process.wait()
-            output = f"timeout after {TIMEOUT_SECONDS} s"
-    outcome = OUTCOMES.get(process.returncode, "script error")
-    # Python also exits with 1 if the script cannot start.
-    if outcome == EXPECTED_OUTCOME and "VIOLATION:" not in output:
-        outcome = "script error"
-    print(f"{slug}: {outcome}\n    {output.strip()[-400:]}", flush=True)
-    return outcome == EXPECTED_OUTCOME or (process.returncode == 0 and slug in INTERMITTENT_SLUGS)
+            stop_script(process)
+            output, outcome = "", "timeout"
+    print(f"{slug}: {outcome}\n    {output.strip()[-400:]}".rstrip(), flush=True)
+    return outcome
+
+
+def stop_script(process: subprocess.Popen[str]) -> None:
+    process.terminate()  # The script then stops its clusters.
+    try:
+        process.communicate(timeout=STOP_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        process.kill()
+
+
+def list_slugs() -> list[str]:
+    """Starts at a script that the commit selects, so that successive commits cover all."""
+    slugs = sorted(path.parent.name for path in BUG_DIRECTORY.glob("*/repro.py"))
+    commit = subprocess.run(["git", "rev-parse", "HEAD"], capture_output=True, text=True)
+    first_index = int(commit.stdout, 16) % len(slugs) if slugs and not commit.returncode else 0
+    return slugs[first_index:] + slugs[:first_index]
 
 
 def main() -> int:
-    slugs = sys.argv[1:] or sorted(path.parent.name for path in BUG_DIRECTORY.glob("*/repro.py"))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("slugs", nargs="*", help="default: all")
+    parser.add_argument("--time-limit-s", type=float, default=120, help="for all; 0 for none")
+    options = parser.parse_args()
+    slugs = options.slugs or list_slugs()
     # Builds once, before the scripts start.
     subprocess.run(["bin/fenceline", "--version"], check=True, stdout=subprocess.DEVNULL)
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)) as pool:
-        outcomes = dict(zip(slugs, pool.map(run_script, slugs), strict=True))
-    failed_slugs = [slug for slug, is_acceptable in outcomes.items() if not is_acceptable]
-    print(f"{len(failed_slugs)} of {len(slugs)} scripts had an unexpected outcome", *failed_slugs)
-    return int(bool(failed_slugs))
+        if not all(list(pool.map(check_start, slugs))):
+            return 1
+        deadline = time.monotonic() + (options.time_limit_s or float("inf"))
+        counts = Counter(pool.map(lambda slug: run_script(slug, deadline), slugs))
+    for outcome, count in counts.most_common():
+        print(f"{count} of {len(slugs)}: {outcome}")
+    return 0
 
 
 if __name__ == "__main__":

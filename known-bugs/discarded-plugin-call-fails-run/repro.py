@@ -1,11 +1,10 @@
 """A plug-in exhausts its stack for a key that the filter discards. Only a replay then fails."""
 
-import subprocess
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, Cluster, check_promise, run_reproduction
+from harness import IS_CONTROL, Cluster, check_promise, run_jdk_tool, run_reproduction
 
 OPERATOR = """
 import io.fenceline.spi.*;
@@ -36,8 +35,8 @@ def main() -> None:
     with Cluster("--coordinators", 1, "--stores", 1, "--gate-shards", 1) as cluster:
         classes, jar = cluster.directory / "classes", cluster.directory / "example.jar"
         source = cluster.write_file("Factorial.java", OPERATOR)
-        subprocess.run(["javac", "-cp", "spi/target/classes", "-d", classes, source], check=True)
-        subprocess.run(["jar", "cf", jar, "-C", classes, "."], check=True)
+        run_jdk_tool("javac", "-cp", "target/launcher/cli/*", "-d", classes, source)
+        run_jdk_tool("jar", "cf", jar, "-C", classes, ".")
         cluster.run_command("plugin", "add", "example", jar)
         time = "2024-01-02T12:00:00Z"
         rows = f"symbol,event_time,known_time,x\nA,{time},{time},3\n"
