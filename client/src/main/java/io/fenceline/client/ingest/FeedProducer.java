@@ -105,8 +105,8 @@ public final class FeedProducer implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("The producer is closed");
     }
-    if (batch.rowCount() == 0) {
-      return CompletableFuture.completedFuture(acknowledgedRowCount);
+    if (batch.rowCount() == 0 && unacknowledgedRows.isEmpty()) {
+      return callbacks.forwardOutcome(CompletableFuture.completedFuture(acknowledgedRowCount));
     }
     appendedRowCount += batch.rowCount();
     lastAppendNanos = System.nanoTime();
@@ -310,9 +310,6 @@ public final class FeedProducer implements AutoCloseable {
         Math.max(
             (long) (RATE_DECAY * rowsPerSecond),
             (totalRowCount - batch.earlierRowCount()) * Times.SECOND / elapsedNanos);
-    slices.stream()
-        .filter(Slice::endsBatch)
-        .forEach(slice -> slice.acknowledgement().complete(totalRowCount));
   }
 
   private synchronized List<Slice> peekSlices(long skippedRowCount, long rowLimit) {
@@ -322,6 +319,11 @@ public final class FeedProducer implements AutoCloseable {
   private synchronized long recordAcknowledgement(List<Slice> slices, int rowCount) {
     unacknowledgedRows.removeSlices(slices);
     acknowledgedRowCount += rowCount;
+    // This only queues the callbacks, before that of any later empty batch.
+    slices.stream()
+        .filter(Slice::endsBatch)
+        .flatMap(slice -> slice.acknowledgements().stream())
+        .forEach(future -> future.complete(acknowledgedRowCount));
     notifyAll();
     return acknowledgedRowCount;
   }

@@ -20,8 +20,12 @@ final class RowQueue {
   private static final int MAX_COLUMN_HEADER_BYTE_COUNT = 1_024;
   private static final int STRING_OVERHEAD_BYTE_COUNT = 48;
 
-  /** Rows of a caller's batch, whose {@code acknowledgement} is due after its last row. */
-  record Slice(RecordBatch batch, int fromRow, int toRow, CompletableFuture<Long> acknowledgement) {
+  /**
+   * Rows of a caller's batch.
+   *
+   * @param acknowledgements due after its last row: its own, and those of the empty batches after it
+   */
+  record Slice(RecordBatch batch, int fromRow, int toRow, List<CompletableFuture<Long>> acknowledgements) {
     int getRowCount() {
       return toRow - fromRow;
     }
@@ -35,17 +39,22 @@ final class RowQueue {
     }
 
     private Slice withRows(int newFromRow, int newToRow) {
-      return new Slice(batch, newFromRow, newToRow, acknowledgement);
+      return new Slice(batch, newFromRow, newToRow, acknowledgements);
     }
   }
 
   private final Deque<Slice> slices = new ArrayDeque<>();
   private long byteCount;
 
+  /** {@code batch} may be empty only if this queue is not. */
   CompletableFuture<Long> addBatch(RecordBatch batch) {
-    byteCount += estimateByteCount(batch);
-    slices.add(new Slice(batch, 0, batch.rowCount(), new CompletableFuture<>()));
-    return slices.getLast().acknowledgement;
+    if (batch.rowCount() > 0) {
+      byteCount += estimateByteCount(batch);
+      slices.add(new Slice(batch, 0, batch.rowCount(), new ArrayList<>()));
+    }
+    var acknowledgement = new CompletableFuture<Long>();
+    slices.getLast().acknowledgements.add(acknowledgement);
+    return acknowledgement;
   }
 
   boolean isFull() {
@@ -124,7 +133,7 @@ final class RowQueue {
   }
 
   void failAcknowledgements(FencelineException cause) {
-    slices.forEach(slice -> slice.acknowledgement.completeExceptionally(cause));
+    slices.forEach(slice -> slice.acknowledgements.forEach(future -> future.completeExceptionally(cause)));
   }
 
   private static long estimateByteCount(RecordBatch batch) {

@@ -1,5 +1,6 @@
 package io.fenceline.testing.ingest;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -448,6 +449,21 @@ class FeedIT {
 
     assertThat(callback).succeedsWithin(Duration.ofMinutes(1));
     assertThat(cluster.getClient().getDataset("callback").rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void emptyBatchCompletesInItsOrder() {
+    List<Integer> order = new CopyOnWriteArrayList<>();
+    RecordBatch empty = new RecordBatchBuilder(createRow(1).schema()).build();
+    try (FeedProducer producer = cluster.getClient().openProducer("ordered", "p")) {
+      synchronized (producer) {
+        List<RecordBatch> batches = List.of(createRow(1), empty, empty, createRow(2), empty);
+        IntStream.range(0, batches.size())
+            .forEach(index -> producer.appendBatch(batches.get(index)).thenRun(() -> order.add(index)));
+      }
+    }
+
+    assertThat(order).containsExactly(0, 1, 2, 3, 4);
   }
 
   @Test
