@@ -47,7 +47,7 @@ public final class PackedWindowWriter implements AutoCloseable {
   }
 
   /** {@code write} completes with the frame's encoder, which is then free. */
-  private record Frame(int byteCount, CompletableFuture<PackedFrameEncoder> write) {}
+  private record Frame(int byteCount, CompletableFuture<?> encoding, CompletableFuture<PackedFrameEncoder> write) {}
 
   private final List<String> outputNames;
   private final FrameSink output;
@@ -75,12 +75,25 @@ public final class PackedWindowWriter implements AutoCloseable {
     addPart(window.getRowCount(), window::keys, encoder -> encoder.addWindow(window));
   }
 
-  /** Adds all rows of a window. */
+  /** Adds all rows of a window. It can reference {@code blob} until {@link #releaseBlobs}. */
   public void addWindow(ResultBlob blob, long window) throws IOException {
     addPart(
         blob.getEntry(window).rowCount(),
         () -> blob.readKeys(window),
         encoder -> encoder.addWindow(blob, window));
+  }
+
+  /** Encodes the added windows, so that it no longer references their blobs. */
+  public void releaseBlobs() throws IOException {
+    if (!parts.isEmpty()) {
+      startFrame(Runnable::run);
+    }
+    for (Frame frame : unwrittenFrames) {
+      awaitWrite(frame.encoding());
+    }
+    ResultKeys keys = lastKeys.get();
+    lastKeys = () -> keys;
+    previousKeys = lastKeys;
   }
 
   /** Writes the remaining windows, and the empty frame that ends the stream. */
@@ -120,15 +133,15 @@ public final class PackedWindowWriter implements AutoCloseable {
     List<Consumer<PackedFrameEncoder>> frameParts = List.copyOf(parts);
     Supplier<ResultKeys> keys = previousKeys;
     int byteCount = partByteCount;
-    CompletableFuture<PackedFrameEncoder> write =
+    CompletableFuture<?> encoding =
         CompletableFuture.runAsync(
                 () -> {
                   encoder.startFrame(keys.get(), byteCount);
                   frameParts.forEach(part -> part.accept(encoder));
                 },
-                frameExecutor)
-            .thenCombine(lastWrite, (_, _) -> writeFrame(encoder));
-    unwrittenFrames.add(new Frame(byteCount, write));
+                frameExecutor);
+ CompletableFuture<PackedFrameEncoder> write = encoding.thenCombine(lastWrite, (_, _) -> writeFrame(encoder));
+    unwrittenFrames.add(new Frame(byteCount, encoding, write));
     unwrittenByteCount += byteCount;
     lastWrite = write;
     parts.clear();

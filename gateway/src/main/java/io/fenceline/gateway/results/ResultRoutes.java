@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.core.result.ResultBlob;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
@@ -225,11 +226,19 @@ public final class ResultRoutes implements RouteGroup {
               call.openResponseBody(TableFormat.ARROW.getMediaType())::write,
               Thread::startVirtualThread)) {
         WindowReader.WindowConsumer wholeWindows =
-            (blob, window) -> {
+            new WindowReader.WindowConsumer() {
+@Override
+public void acceptWindow(ResultBlob blob, long window) throws IOException {
               long rowCount = blob.getEntry(window).rowCount();
               memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
               writer.addWindow(blob, window);
-            };
+}
+
+@Override
+public void releaseBlobs() throws IOException {
+writer.releaseBlobs();
+}
+};
         scan.readWindows(
             selection,
             request.key().isEmpty()

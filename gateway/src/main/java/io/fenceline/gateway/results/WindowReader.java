@@ -50,6 +50,9 @@ final class WindowReader {
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
   interface WindowConsumer {
     void acceptWindow(ResultBlob blob, long window) throws IOException;
+
+    /** Ends every reference to the blobs so far, whose share of the budget is then released. */
+    default void releaseBlobs() throws IOException {}
   }
 
   /** One large blob or several small ones. {@code blobs} is empty if any is missing. */
@@ -206,6 +209,7 @@ final class WindowReader {
           consumeCurrentBlobs(publication.windows());
         }
       }
+      consumer.releaseBlobs();
       memory.releaseBytes(fetches.removeFirst().getByteCount());
     }
 

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.results;
 
+import static org.awaitility.Awaitility.await;
+import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +137,38 @@ class ArrowDownloadTest {
               })
           .isInstanceOf(ClosedChannelException.class);
     }
+  }
+
+  @Test
+  void referencesNoBlobAfterItsRelease() throws IOException {
+    var keys = ResultKeys.of(IntStream.range(1_000, 2_000).mapToObj(Integer::toString).toList());
+    double[][] columns = new double[OUTPUTS.size()][keys.getCount()];
+    List<WindowResult> windows =
+        IntStream.range(0, 100)
+            .mapToObj(window -> new WindowResult(window, window, window + 1, OUTPUTS, keys, columns))
+            .toList();
+    var bytes = new ByteArrayOutputStream();
+    try (var writer = createPacker(OUTPUTS, Channels.newChannel(bytes))) {
+      WeakReference<ResultBlob> blob = addBlob(writer, windows.subList(0, 50));
+
+      writer.releaseBlobs();
+
+      await().until(() -> { System.gc(); return blob.get() == null; });
+      addBlob(writer, windows.subList(50, 100));
+      writer.finishTable();
+    }
+    assertThat(new PackedArrowStream(new ByteArrayInputStream(bytes.toByteArray())))
+        .hasSameContentAs(new PackedArrowStream(new ByteArrayInputStream(packWindows(windows))));
+  }
+
+  private static WeakReference<ResultBlob> addBlob(PackedWindowWriter writer, List<WindowResult> windows) throws IOException {
+    var blobWriter = new ResultBlobWriter();
+    windows.forEach(blobWriter::append);
+    ResultBlob blob = ResultBlob.open(blobWriter.finish());
+    for (int index = 0; index < windows.size(); index++) {
+      writer.addWindow(blob, blob.getFirstWindow() + index);
+    }
+    return new WeakReference<>(blob);
   }
 
   @Test
