@@ -1,5 +1,6 @@
 package io.fenceline.testing.worker;
 
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -251,6 +252,34 @@ class SharedColumnsIT {
     for (int index : new int[] {0, 7, 11}) {
       assertSummaryMatches(SUMMARY_FLOW, weights.get(index), runs.get(index));
     }
+  }
+
+  /** A joint block can take longer than a retry's deadline. */
+  @Test
+  void retriesTheRunOfAJointSweepByItself() {
+    List<NodeProcess> stores = cluster.listNodes(NodeRole.STORE);
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    List<Double> weights = List.of(21.0, 22.0, 23.0, 24.0);
+    var request = buildSummaryRequest(SUMMARY_FLOW).build();
+    Run run;
+    // No attempt can stage its output before it is killed.
+    stores.forEach(NodeProcess::pause);
+    try {
+      run = client.submitSweep(request, Map.of("weight", weights)).getFirst();
+      await().atMost(Duration.ofMinutes(1)).until(() -> !client.listAttempts(run.runId()).isEmpty());
+      workers.forEach(NodeProcess::kill);
+    } finally {
+      stores.forEach(NodeProcess::resume);
+      cluster.startAllNodes();
+    }
+
+    assertSummaryMatches(SUMMARY_FLOW, weights.getFirst(), client.awaitRun(run.runId(), _ -> {}));
+    assertThat(run.sharedColumns()).contains("profit");
+    assertThat(workers)
+        .anySatisfy(worker ->
+            assertThat(worker.getLogFile())
+                .content(ISO_8859_1)
+                .contains(run.runId() + " continues without its sweep"));
   }
 
   @Test

@@ -74,15 +74,20 @@ public final class BarLoader {
     RunSpec run = task.getRun();
     var sharingKey = new FragmentCache.Key(run.flow(), null);
     if (sharingKey.getChoice().isJoint()) {
-      try {
-        return loadWithinMemory(task, evaluator, sharingKey, maxLastWindow);
-      } catch (FencelineException e) {
-        if (!BlockOwners.isDeterministic(e)) {
-          throw e;
+      // A block has the work of all its runs, which can outlast the deadline of a retry.
+      String reason = "its task is retried";
+      if (!task.isRetry()) {
+        try {
+          return loadWithinMemory(task, evaluator, sharingKey, maxLastWindow);
+        } catch (FencelineException e) {
+          if (!BlockOwners.isDeterministic(e)) {
+            throw e;
+          }
+          reason = e.getMessage();
         }
-        LOGGER.info("Run {} continues without its sweep: {}", run.runId(), e.getMessage());
-        sharingKey = sharingKey.withKeyCount(sharingKey.getChoice().keyCount());
       }
+      LOGGER.info("Run {} continues without its sweep: {}", run.runId(), reason);
+      sharingKey = sharingKey.withKeyCount(sharingKey.getChoice().keyCount());
     }
     if (!run.recompute()) {
       try {

@@ -140,9 +140,14 @@ public final class TaskContext {
     return output;
   }
 
+  /** Returns whether the previous attempt of its task ended without progress. */
+  public boolean isRetry() {
+    return attempt.getAssignment().attemptIndex() > 0;
+  }
+
   /** Returns whether it is a retry without a finished window, which the gate gives a deadline. */
   public boolean isRecovering() {
-    return attempt.getAssignment().attemptIndex() > 0 && output.getNextWindow() == firstWindow;
+    return isRetry() && output.getNextWindow() == firstWindow;
   }
 
   public void addInputTime(long nanos) {
