@@ -1,5 +1,6 @@
 package io.fenceline.node.command;
 
+import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
@@ -38,7 +39,8 @@ public final class ClusterRestartCommand implements Callable<Integer> {
     var cluster = new LocalCluster(directoryOption.getDirectory(), host, _ -> ExtraOptions.NONE);
     TierSettings tier = cluster.getDirectory().readTierSettings();
     if (tier != null && !cluster.listNodes(NodeRole.STORE).isEmpty()) {
-      BucketCredentials.read(tier);
+      // The stores inherit this process's keys, and would all lose the bucket with wrong ones.
+      ObjectTier.checkAccess(tier);
     }
     try (var _ = directoryOption.lockDirectory();
         NodeContext context = OperatorContext.open(cluster.getDirectory())) {

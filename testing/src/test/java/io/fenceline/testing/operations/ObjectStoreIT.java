@@ -636,6 +636,9 @@ class ObjectStoreIT {
       Path root = cluster.getDirectory().path();
       cluster.getDirectory().writeTierSettings(BUCKET.createSettings("keyless", SOON));
       cluster.runCli("cluster", "up", "--dir", root, "--s3-credentials", keys).requireOutput();
+      Files.writeString(keys, "AWS_ACCESS_KEY_ID=other\nAWS_SECRET_ACCESS_KEY=other-secret\n");
+      assertThat(cluster.runCli("cluster", "restart", "--dir", root).stderr())
+          .contains("INVALID_ARGUMENT", "403", "credentials");
       Files.delete(keys);
 
       cluster.getNode("worker-1").kill();
