@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import io.fenceline.transport.FailureDetection;
 import io.fenceline.core.Times;
 import io.fenceline.transport.PeerHealth;
 import java.util.concurrent.Future;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderContact {
   static final long ANNOUNCEMENT_INTERVAL_NANOS = 100 * Times.MILLISECOND;
-  private static final long LOCAL_TIMEOUT_NANOS = 750 * Times.MILLISECOND;
+  private static final long LOCAL_TIMEOUT_NANOS = FailureDetection.FACTOR * 750 * Times.MILLISECOND;
 
   private final PeerHealth health;
   private @Nullable Future<?> closeReason;

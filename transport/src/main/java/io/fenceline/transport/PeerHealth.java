@@ -16,13 +16,13 @@ public final class PeerHealth {
   private static final long SLOW_FIRST_DELAY_NANOS = 500 * Times.MILLISECOND;
 
   private static final long RECONNECT_TIMEOUT_NANOS = 100 * Times.MILLISECOND;
-  private static final long MIN_FAILURE_DELAY_NANOS = 260 * Times.MILLISECOND;
-  private static final long MAX_FAILURE_DELAY_NANOS = 1_500 * Times.MILLISECOND;
+  private static final long MIN_FAILURE_DELAY_NANOS = FailureDetection.FACTOR * 260 * Times.MILLISECOND;
+  private static final long MAX_FAILURE_DELAY_NANOS = FailureDetection.FACTOR * 1_500 * Times.MILLISECOND;
 
-  private static final long DOWN_DELAY_NANOS = 5 * Times.SECOND;
+  private static final long DOWN_DELAY_NANOS = FailureDetection.FACTOR * 5 * Times.SECOND;
 
   /** The delays of a JVM that is still compiling its code and growing its heap. */
-  private static final long COLD_DELAY_NANOS = 450 * Times.MILLISECOND;
+  private static final long COLD_DELAY_NANOS = FailureDetection.FACTOR * 450 * Times.MILLISECOND;
 
   /** Long garbage collections recur many seconds apart, with similar lengths. */
   private static final double HALF_LIFE_NANOS = 20e9;

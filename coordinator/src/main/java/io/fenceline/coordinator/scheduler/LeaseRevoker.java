@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.transport.FailureDetection;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.FlowDescriptor;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * worker can continue at once, because a range task is hedged instead.
  */
 final class LeaseRevoker {
-  private static final long SILENCE_TIMEOUT_NANOS = 2 * Times.SECOND;
+  private static final long SILENCE_TIMEOUT_NANOS = FailureDetection.FACTOR * 2 * Times.SECOND;
   private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
   private static final long OVER_BUDGET_DELAY_NANOS = 20 * Times.SECOND;
   private static final int MAX_BACKOFF_EXPONENT = 3;

@@ -1,5 +1,6 @@
 package io.fenceline.testing.cluster;
 
+import io.fenceline.transport.FailureDetection;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.cluster.NodeContext;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TestCluster implements AutoCloseable {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
+  private static final int FAULTLESS_DETECTION_FACTOR = 20;
 
   private final LocalCluster cluster;
   private final NodeContext context;
@@ -261,6 +263,13 @@ public final class TestCluster implements AutoCloseable {
     /** Uses the JVM options of {@code cluster up}, instead of ones that favor a quick start. */
     public Builder forBenchmark() {
       jvmOptions = List.of();
+      return this;
+    }
+
+    /** For a test that injects no fault: its nodes tolerate much longer silences of each other. */
+    public Builder withoutFaults() {
+      String option = "-D%s=%d".formatted(FailureDetection.FACTOR_PROPERTY, FAULTLESS_DETECTION_FACTOR);
+      jvmOptions = Stream.concat(jvmOptions.stream(), Stream.of(option)).toList();
       return this;
     }
 

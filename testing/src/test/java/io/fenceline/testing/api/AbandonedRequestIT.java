@@ -169,10 +169,13 @@ class AbandonedRequestIT {
     String text = "flow abandoned\ninput planned\nbar 1d\noutput x = last(planned.price)";
     String body = Codec.toJson(RunRequest.builder(text).build());
     NodeProcess coordinator = cluster.getNode("coordinator-1");
+    NodeProcess gateway = cluster.getNode("gateway-1");
+    long requestCount = cluster.readMetric(gateway, "http_requests_total");
 
     coordinator.pause();
     try (Socket socket = sendHeaders("/v1/runs", body)) {
       socket.getOutputStream().write(body.getBytes(UTF_8));
+      await().until(() -> cluster.readMetric(gateway, "http_requests_total") > requestCount);
       // Lets the request pass the connection check at its start.
       Futures.sleep(Duration.ofSeconds(1));
       socket.shutdownOutput();

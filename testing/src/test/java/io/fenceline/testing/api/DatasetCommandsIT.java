@@ -21,7 +21,7 @@ class DatasetCommandsIT {
 
   @BeforeAll
   static void importTicks() {
-    cluster = ApiCluster.createSmallCluster().start();
+    cluster = ApiCluster.createSmallCluster().withoutFaults().start();
     ApiCluster.importTicks(cluster);
   }
 

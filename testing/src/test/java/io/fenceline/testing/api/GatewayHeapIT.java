@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Timeout;
 class GatewayHeapIT {
   @AutoClose
   private final TestCluster cluster =
-      ApiCluster.createSmallCluster()
+      ApiCluster.createSmallCluster().withoutFaults()
           .extraOptions(node ->
               node.role() == NodeRole.GATEWAY
                   ? new ExtraOptions(List.of("-Xmx256m"), List.of())

@@ -44,7 +44,7 @@ class IndirectAccessIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = ApiCluster.createSmallCluster().start();
+    cluster = ApiCluster.createSmallCluster().withoutFaults().start();
     alice = ApiCluster.addUser(cluster, "alice", "analyst,producer");
     bob = ApiCluster.addUser(cluster, "bob", "analyst");
     cluster.runCli("feed", "send", "ticks", writeRows(1)).requireOutput();

@@ -45,7 +45,7 @@ class OwnershipIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = ApiCluster.createSmallCluster().start();
+    cluster = ApiCluster.createSmallCluster().withoutFaults().start();
     alice = ApiCluster.addUser(cluster, "alice", "analyst,producer");
     bob = ApiCluster.addUser(cluster, "bob", "analyst,producer");
   }

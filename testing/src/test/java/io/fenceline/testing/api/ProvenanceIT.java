@@ -23,7 +23,7 @@ class ProvenanceIT {
 
   @BeforeAll
   static void runFlow() {
-    cluster = ApiCluster.createSmallCluster().start();
+    cluster = ApiCluster.createSmallCluster().withoutFaults().start();
     snapshotId = ApiCluster.importTicks(cluster);
     runId =
         cluster.runCli("run", cluster.writeFile("totals.flow", ApiCluster.FLOW)).requireOutput();

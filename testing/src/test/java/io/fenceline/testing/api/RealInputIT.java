@@ -37,7 +37,7 @@ class RealInputIT {
   @BeforeAll
   static void startCluster() {
 
-    cluster = TestCluster.builder().start();
+    cluster = TestCluster.builder().withoutFaults().start();
   }
 
   private static List<String[]> parseRows(String csv) {

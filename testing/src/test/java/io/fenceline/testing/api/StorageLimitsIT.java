@@ -208,7 +208,7 @@ class StorageLimitsIT {
   }
 
   private static TestCluster startCluster() {
-    return ApiCluster.createSmallCluster()
+    return ApiCluster.createSmallCluster().withoutFaults()
         .extraOptions(node ->
             new ExtraOptions(
                 List.of(),

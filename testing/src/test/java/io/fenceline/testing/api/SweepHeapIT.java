@@ -25,7 +25,7 @@ class SweepHeapIT {
 
   @AutoClose
   private final TestCluster cluster =
-      ApiCluster.createSmallCluster()
+      ApiCluster.createSmallCluster().withoutFaults()
           .extraOptions(node ->
               node.role() == NodeRole.GATEWAY
                   ? new ExtraOptions(GATEWAY_OPTIONS, List.of())

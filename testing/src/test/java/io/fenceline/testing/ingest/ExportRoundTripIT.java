@@ -179,7 +179,7 @@ class ExportRoundTripIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).gateways(1).workers(0).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).gateways(1).workers(0).start();
   }
 
   @AfterAll

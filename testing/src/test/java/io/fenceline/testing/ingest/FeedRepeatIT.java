@@ -41,7 +41,7 @@ class FeedRepeatIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().workers(0).start();
+    cluster = TestCluster.builder().withoutFaults().workers(0).start();
   }
 
   @AfterAll

@@ -18,7 +18,7 @@ class FileLayoutIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).workers(0).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).workers(0).start();
   }
 
   @AfterAll

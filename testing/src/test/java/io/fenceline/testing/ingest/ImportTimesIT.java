@@ -22,7 +22,7 @@ class ImportTimesIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).gateways(1).workers(1).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).gateways(1).workers(1).start();
   }
 
   @AfterAll

@@ -42,7 +42,7 @@ class KeySpellingIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().workers(0).start();
+    cluster = TestCluster.builder().withoutFaults().workers(0).start();
   }
 
   @AfterAll

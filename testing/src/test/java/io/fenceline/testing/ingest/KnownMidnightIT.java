@@ -25,7 +25,7 @@ class KnownMidnightIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).gateways(1).workers(0).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).gateways(1).workers(0).start();
   }
 
   @AfterAll

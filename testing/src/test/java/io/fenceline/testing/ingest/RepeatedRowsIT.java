@@ -57,7 +57,7 @@ class RepeatedRowsIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().workers(0).start();
+    cluster = TestCluster.builder().withoutFaults().workers(0).start();
   }
 
   @AfterAll

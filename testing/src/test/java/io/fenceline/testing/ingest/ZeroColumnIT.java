@@ -22,7 +22,7 @@ class ZeroColumnIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateways(1).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).stores(1).workers(1).gateways(1).start();
   }
 
   @ParameterizedTest

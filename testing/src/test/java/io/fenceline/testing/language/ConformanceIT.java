@@ -17,7 +17,7 @@ class ConformanceIT {
 
   @BeforeAll
   static void importData() {
-    cluster = TestCluster.builder().workers(2).start();
+    cluster = TestCluster.builder().withoutFaults().workers(2).start();
     for (String dataset : Conformance.DATASETS) {
       cluster.runCli("import", dataset, Conformance.getDataFile(dataset)).requireOutput();
     }

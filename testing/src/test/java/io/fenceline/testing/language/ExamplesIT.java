@@ -51,7 +51,7 @@ class ExamplesIT {
 
   @BeforeAll
   static void importMarket() throws IOException {
-    cluster = TestCluster.builder().workers(1).start();
+    cluster = TestCluster.builder().withoutFaults().workers(1).start();
     runs = new ClusterRuns(cluster);
     cluster
         .runCli("generate", directory, "--rows", 60_000, "--instruments", 20, "--days", 120)

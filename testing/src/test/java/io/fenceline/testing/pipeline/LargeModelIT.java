@@ -32,7 +32,7 @@ class LargeModelIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).stores(1).gateways(1).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).stores(1).gateways(1).start();
     pipelines = new Pipelines(cluster);
   }
 

@@ -45,7 +45,7 @@ class ModelRangeIT {
 
   @BeforeAll
   static void importPricesAndModel() {
-    cluster = TestCluster.builder().coordinators(1).start();
+    cluster = TestCluster.builder().withoutFaults().coordinators(1).start();
     cluster.runCli("import", "prices", cluster.writeFile("prices.csv", ROWS)).requireOutput();
     String recentRows = ROWS.replace("1969-12-30", "1970-01-01");
     cluster.runCli("import", "recent", cluster.writeFile("recent.csv", recentRows)).requireOutput();

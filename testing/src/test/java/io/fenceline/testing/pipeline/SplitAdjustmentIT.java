@@ -32,7 +32,7 @@ class SplitAdjustmentIT {
 
   @Test
   void readerOfAnAdjustedPriceMustAdjustIt() {
-    try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
+    try (TestCluster cluster = TestCluster.builder().withoutFaults().coordinators(1).stores(1).workers(1).start()) {
       var pipelines = new Pipelines(cluster);
       pipelines.importRows(
           "prices",
