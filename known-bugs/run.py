@@ -16,7 +16,10 @@ BUG_DIRECTORY = Path(__file__).resolve().parent
 CORES_PER_SCRIPT = 4
 SCRIPT_TIMEOUT_SECONDS = 900
 STOP_TIMEOUT_SECONDS = 60
-OUTCOMES = {0: "passes; if the bug is fixed, replace its script with a test", 1: "fails as expected"}
+OUTCOMES = {
+    0: "passes; if the bug is fixed, replace its script with a test",
+    1: "fails as expected",
+}
 
 
 def create_command(slug: str) -> list[str]:
@@ -25,7 +28,9 @@ def create_command(slug: str) -> list[str]:
 
 def check_start(slug: str) -> bool:
     """Returns whether the script reaches its main function."""
-    result = subprocess.run([*create_command(slug), "--check-start"], capture_output=True, text=True)
+    result = subprocess.run(
+        [*create_command(slug), "--check-start"], capture_output=True, text=True
+    )
     if result.returncode:
         print(f"{slug}: cannot start\n{result.stderr}", flush=True)
     return result.returncode == 0

@@ -1,7 +1,7 @@
 package io.fenceline.raft;
 
-import io.fenceline.transport.FailureDetection;
 import io.fenceline.core.Times;
+import io.fenceline.transport.FailureDetection;
 import io.fenceline.transport.PeerHealth;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;

@@ -43,7 +43,9 @@ final class CallWatchdog {
       this.request = request;
       timeoutNanos = request.getTimeout().toNanos();
       pingIntervalNanos =
-          request instanceof Ping ? timeoutNanos : FailureDetection.FACTOR * request.getSilenceTimeout().toNanos() / 2;
+          request instanceof Ping
+              ? timeoutNanos
+              : FailureDetection.FACTOR * request.getSilenceTimeout().toNanos() / 2;
       planCheck(0);
     }
 

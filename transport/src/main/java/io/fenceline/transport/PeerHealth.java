@@ -16,8 +16,10 @@ public final class PeerHealth {
   private static final long SLOW_FIRST_DELAY_NANOS = 500 * Times.MILLISECOND;
 
   private static final long RECONNECT_TIMEOUT_NANOS = 100 * Times.MILLISECOND;
-  private static final long MIN_FAILURE_DELAY_NANOS = FailureDetection.FACTOR * 260 * Times.MILLISECOND;
-  private static final long MAX_FAILURE_DELAY_NANOS = FailureDetection.FACTOR * 1_500 * Times.MILLISECOND;
+  private static final long MIN_FAILURE_DELAY_NANOS =
+      FailureDetection.FACTOR * 260 * Times.MILLISECOND;
+  private static final long MAX_FAILURE_DELAY_NANOS =
+      FailureDetection.FACTOR * 1_500 * Times.MILLISECOND;
 
   private static final long DOWN_DELAY_NANOS = FailureDetection.FACTOR * 5 * Times.SECOND;
 

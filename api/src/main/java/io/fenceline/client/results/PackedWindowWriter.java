@@ -47,7 +47,8 @@ public final class PackedWindowWriter implements AutoCloseable {
   }
 
   /** {@code write} completes with the frame's encoder, which is then free. */
-  private record Frame(int byteCount, CompletableFuture<?> encoding, CompletableFuture<PackedFrameEncoder> write) {}
+  private record Frame(
+      int byteCount, CompletableFuture<?> encoding, CompletableFuture<PackedFrameEncoder> write) {}
 
   private final List<String> outputNames;
   private final FrameSink output;
@@ -135,12 +136,13 @@ public final class PackedWindowWriter implements AutoCloseable {
     int byteCount = partByteCount;
     CompletableFuture<?> encoding =
         CompletableFuture.runAsync(
-                () -> {
-                  encoder.startFrame(keys.get(), byteCount);
-                  frameParts.forEach(part -> part.accept(encoder));
-                },
-                frameExecutor);
- CompletableFuture<PackedFrameEncoder> write = encoding.thenCombine(lastWrite, (_, _) -> writeFrame(encoder));
+            () -> {
+              encoder.startFrame(keys.get(), byteCount);
+              frameParts.forEach(part -> part.accept(encoder));
+            },
+            frameExecutor);
+    CompletableFuture<PackedFrameEncoder> write =
+        encoding.thenCombine(lastWrite, (_, _) -> writeFrame(encoder));
     unwrittenFrames.add(new Frame(byteCount, encoding, write));
     unwrittenByteCount += byteCount;
     lastWrite = write;

@@ -23,9 +23,11 @@ final class RowQueue {
   /**
    * Rows of a caller's batch.
    *
-   * @param acknowledgements due after its last row: its own, and those of the empty batches after it
+   * @param acknowledgements due after its last row: its own, and those of the empty batches after
+   *     it
    */
-  record Slice(RecordBatch batch, int fromRow, int toRow, List<CompletableFuture<Long>> acknowledgements) {
+  record Slice(
+      RecordBatch batch, int fromRow, int toRow, List<CompletableFuture<Long>> acknowledgements) {
     int getRowCount() {
       return toRow - fromRow;
     }
@@ -133,7 +135,8 @@ final class RowQueue {
   }
 
   void failAcknowledgements(FencelineException cause) {
-    slices.forEach(slice -> slice.acknowledgements.forEach(future -> future.completeExceptionally(cause)));
+    slices.forEach(
+        slice -> slice.acknowledgements.forEach(future -> future.completeExceptionally(cause)));
   }
 
   private static long estimateByteCount(RecordBatch batch) {

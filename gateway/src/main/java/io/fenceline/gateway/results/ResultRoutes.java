@@ -1,6 +1,5 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.core.result.ResultBlob;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
@@ -10,6 +9,7 @@ import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.trace.Phase;
@@ -227,18 +227,18 @@ public final class ResultRoutes implements RouteGroup {
               Thread::startVirtualThread)) {
         WindowReader.WindowConsumer wholeWindows =
             new WindowReader.WindowConsumer() {
-@Override
-public void acceptWindow(ResultBlob blob, long window) throws IOException {
-              long rowCount = blob.getEntry(window).rowCount();
-              memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
-              writer.addWindow(blob, window);
-}
+              @Override
+              public void acceptWindow(ResultBlob blob, long window) throws IOException {
+                long rowCount = blob.getEntry(window).rowCount();
+                memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
+                writer.addWindow(blob, window);
+              }
 
-@Override
-public void releaseBlobs() throws IOException {
-writer.releaseBlobs();
-}
-};
+              @Override
+              public void releaseBlobs() throws IOException {
+                writer.releaseBlobs();
+              }
+            };
         scan.readWindows(
             selection,
             request.key().isEmpty()

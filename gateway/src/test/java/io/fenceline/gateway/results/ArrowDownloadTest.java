@@ -1,9 +1,8 @@
 package io.fenceline.gateway.results;
 
-import static org.awaitility.Awaitility.await;
-import java.lang.ref.WeakReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.PackedArrowStream;
@@ -20,6 +19,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
@@ -145,7 +145,8 @@ class ArrowDownloadTest {
     double[][] columns = new double[OUTPUTS.size()][keys.getCount()];
     List<WindowResult> windows =
         IntStream.range(0, 100)
-            .mapToObj(window -> new WindowResult(window, window, window + 1, OUTPUTS, keys, columns))
+            .mapToObj(
+                window -> new WindowResult(window, window, window + 1, OUTPUTS, keys, columns))
             .toList();
     var bytes = new ByteArrayOutputStream();
     try (var writer = createPacker(OUTPUTS, Channels.newChannel(bytes))) {
@@ -153,7 +154,11 @@ class ArrowDownloadTest {
 
       writer.releaseBlobs();
 
-      await().until(() -> { System.gc(); return blob.get() == null; });
+      await()
+          .until(() -> {
+            System.gc();
+            return blob.get() == null;
+          });
       addBlob(writer, windows.subList(50, 100));
       writer.finishTable();
     }
@@ -161,7 +166,8 @@ class ArrowDownloadTest {
         .hasSameContentAs(new PackedArrowStream(new ByteArrayInputStream(packWindows(windows))));
   }
 
-  private static WeakReference<ResultBlob> addBlob(PackedWindowWriter writer, List<WindowResult> windows) throws IOException {
+  private static WeakReference<ResultBlob> addBlob(
+      PackedWindowWriter writer, List<WindowResult> windows) throws IOException {
     var blobWriter = new ResultBlobWriter();
     windows.forEach(blobWriter::append);
     ResultBlob blob = ResultBlob.open(blobWriter.finish());

@@ -1,11 +1,10 @@
 package io.fenceline.node.command;
 
-import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.store.tier.BucketCredentials;
+import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.time.Duration;

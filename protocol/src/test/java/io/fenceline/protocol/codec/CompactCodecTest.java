@@ -73,6 +73,16 @@ class CompactCodecTest {
   }
 
   @Test
+  void omitsAppendedComponentsThatHaveTheirDefaults() {
+    byte[] bytes = encodeValue(new ExtendedLeaf(7, 0, 0, false, null), ExtendedLeaf.class);
+    var negativeZero = new ExtendedLeaf(0, -1, -0.0, true, null);
+
+    assertThat(decodeValue(bytes, Leaf.class)).isEqualTo(new Leaf(7));
+    assertThat(decodeValue(encodeValue(negativeZero, ExtendedLeaf.class), ExtendedLeaf.class))
+        .isEqualTo(negativeZero);
+  }
+
+  @Test
   void refusesUnknownComponent() {
     byte[] bytes = encodeValue(new ExtendedLeaf(7, 1, 0.5, true, "label"), ExtendedLeaf.class);
 

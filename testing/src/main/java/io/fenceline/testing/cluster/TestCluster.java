@@ -1,6 +1,5 @@
 package io.fenceline.testing.cluster;
 
-import io.fenceline.transport.FailureDetection;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.cluster.NodeContext;
@@ -20,6 +19,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.faults.agent.AgentControl;
 import io.fenceline.testing.faults.agent.NodeConditions;
+import io.fenceline.transport.FailureDetection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -268,7 +268,8 @@ public final class TestCluster implements AutoCloseable {
 
     /** For a test that injects no fault: its nodes tolerate much longer silences of each other. */
     public Builder withoutFaults() {
-      String option = "-D%s=%d".formatted(FailureDetection.FACTOR_PROPERTY, FAULTLESS_DETECTION_FACTOR);
+      String option =
+          "-D%s=%d".formatted(FailureDetection.FACTOR_PROPERTY, FAULTLESS_DETECTION_FACTOR);
       jvmOptions = Stream.concat(jvmOptions.stream(), Stream.of(option)).toList();
       return this;
     }

@@ -30,7 +30,8 @@ import org.junit.jupiter.api.Timeout;
 class GatewayHeapIT {
   @AutoClose
   private final TestCluster cluster =
-      ApiCluster.createSmallCluster().withoutFaults()
+      ApiCluster.createSmallCluster()
+          .withoutFaults()
           .extraOptions(node ->
               node.role() == NodeRole.GATEWAY
                   ? new ExtraOptions(List.of("-Xmx256m"), List.of())

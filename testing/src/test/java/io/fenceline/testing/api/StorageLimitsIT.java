@@ -208,7 +208,8 @@ class StorageLimitsIT {
   }
 
   private static TestCluster startCluster() {
-    return ApiCluster.createSmallCluster().withoutFaults()
+    return ApiCluster.createSmallCluster()
+        .withoutFaults()
         .extraOptions(node ->
             new ExtraOptions(
                 List.of(),

@@ -25,7 +25,8 @@ class SweepHeapIT {
 
   @AutoClose
   private final TestCluster cluster =
-      ApiCluster.createSmallCluster().withoutFaults()
+      ApiCluster.createSmallCluster()
+          .withoutFaults()
           .extraOptions(node ->
               node.role() == NodeRole.GATEWAY
                   ? new ExtraOptions(GATEWAY_OPTIONS, List.of())

@@ -1,6 +1,5 @@
 package io.fenceline.testing.ingest;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +48,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
@@ -459,7 +459,8 @@ class FeedIT {
       synchronized (producer) {
         List<RecordBatch> batches = List.of(createRow(1), empty, empty, createRow(2), empty);
         IntStream.range(0, batches.size())
-            .forEach(index -> producer.appendBatch(batches.get(index)).thenRun(() -> order.add(index)));
+            .forEach(
+                index -> producer.appendBatch(batches.get(index)).thenRun(() -> order.add(index)));
       }
     }
 

@@ -31,7 +31,13 @@ class LateRowMergeIT {
   @Test
   void mergedLateRowsKeepExportsResultsAndReverts() {
     try (TestCluster cluster =
-        TestCluster.builder().withoutFaults().coordinators(1).stores(1).gateShards(1).workers(1).start()) {
+        TestCluster.builder()
+            .withoutFaults()
+            .coordinators(1)
+            .stores(1)
+            .gateShards(1)
+            .workers(1)
+            .start()) {
       FencelineClient client = cluster.getClient();
       List<ContentHash> snapshotIds = new ArrayList<>();
       List<String> exports = new ArrayList<>();

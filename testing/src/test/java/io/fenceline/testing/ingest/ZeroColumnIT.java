@@ -22,7 +22,14 @@ class ZeroColumnIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().withoutFaults().coordinators(1).stores(1).workers(1).gateways(1).start();
+    cluster =
+        TestCluster.builder()
+            .withoutFaults()
+            .coordinators(1)
+            .stores(1)
+            .workers(1)
+            .gateways(1)
+            .start();
   }
 
   @ParameterizedTest

@@ -13,7 +13,13 @@ class DriftLimitIT {
   @Test
   void refusesAFlowWhoseKeysExceedTheMemoryLimit() {
     try (TestCluster cluster =
-        TestCluster.builder().withoutFaults().coordinators(1).stores(1).workers(1).gateways(1).start()) {
+        TestCluster.builder()
+            .withoutFaults()
+            .coordinators(1)
+            .stores(1)
+            .workers(1)
+            .gateways(1)
+            .start()) {
       var pipelines = new Pipelines(cluster);
       pipelines.importRows("bars", List.of("A,2024-01-20T12:00Z,2024-01-20T12:00Z,1"));
       cluster.runCli("snapshot", "seal", "bars", "--frontier=2024-01-20T12:01Z").requireOutput();

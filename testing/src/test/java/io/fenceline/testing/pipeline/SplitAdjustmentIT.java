@@ -32,7 +32,8 @@ class SplitAdjustmentIT {
 
   @Test
   void readerOfAnAdjustedPriceMustAdjustIt() {
-    try (TestCluster cluster = TestCluster.builder().withoutFaults().coordinators(1).stores(1).workers(1).start()) {
+    try (TestCluster cluster =
+        TestCluster.builder().withoutFaults().coordinators(1).stores(1).workers(1).start()) {
       var pipelines = new Pipelines(cluster);
       pipelines.importRows(
           "prices",

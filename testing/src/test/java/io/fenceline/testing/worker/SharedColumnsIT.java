@@ -1,8 +1,8 @@
 package io.fenceline.testing.worker;
 
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.CacheApi;
@@ -266,7 +266,9 @@ class SharedColumnsIT {
     stores.forEach(NodeProcess::pause);
     try {
       run = client.submitSweep(request, Map.of("weight", weights)).getFirst();
-      await().atMost(Duration.ofMinutes(1)).until(() -> !client.listAttempts(run.runId()).isEmpty());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !client.listAttempts(run.runId()).isEmpty());
       workers.forEach(NodeProcess::kill);
     } finally {
       stores.forEach(NodeProcess::resume);

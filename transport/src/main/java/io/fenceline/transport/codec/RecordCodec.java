@@ -4,9 +4,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a record as a bit mask of its non-null components, and then their values. A component
- * that is not in the mask is read as null, 0 or false. It is public only because {@link
- * RecordCodecGenerator} defines each subclass in its record's package.
+ * Encodes a record as a bit mask of its components that are not null, 0 or false, and then their
+ * values. An earlier release can thus read a record whose appended components have those defaults.
+ * It is public only because {@link RecordCodecGenerator} defines each subclass in its record's
+ * package.
  */
 public abstract class RecordCodec implements CompactCodec {
   private final Class<?> type;
@@ -23,6 +24,11 @@ public abstract class RecordCodec implements CompactCodec {
   /** Returns {@code mask}, with {@code bit} set unless {@code component} is null. */
   protected static long addToMask(long mask, @Nullable Object component, long bit) {
     return component == null ? mask : mask | bit;
+  }
+
+  /** Returns {@code mask}, with {@code bit} set unless all of {@code componentBits} are 0. */
+  protected static long addToMask(long mask, long componentBits, long bit) {
+    return componentBits == 0 ? mask : mask | bit;
   }
 
   protected static void writeMask(CompactWriter writer, long mask) {

@@ -3,7 +3,9 @@ package io.fenceline.transport.codec;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -89,16 +91,14 @@ final class RecordCodecGenerator {
     code.invokespecial(BASE, INIT_NAME, CONSTRUCTOR).return_();
   }
 
-  /** Emits the mask, and {@code if (record.a != null) codecs[0].writeValue(writer, record.a)}. */
+  /** Emits the mask, and {@code if ((mask & 1) != 0) codecs[0].writeValue(writer, record.a)}. */
   private void emitWriteValue(CodeBuilder code) {
     code.aload(RECORD_SLOT).checkcast(recordType).astore(RECORD_SLOT);
     emitCodecsVariable(code);
     emitMaskWrite(code);
     for (int index = 0; index < components.length; index++) {
       Label nextComponent = code.newLabel();
-      if (!components[index].getType().isPrimitive()) {
-        emitBoxedField(code, components[index]).ifnull(nextComponent);
-      }
+      emitMaskTest(code, index).ifeq(nextComponent);
       emitCodecAndStream(code, index);
       emitBoxedField(code, components[index]).invokeinterface(CODEC, "writeValue", WRITE_VALUE);
       code.labelBinding(nextComponent);
@@ -107,18 +107,27 @@ final class RecordCodecGenerator {
   }
 
   private void emitMaskWrite(CodeBuilder code) {
-    code.aload(STREAM_SLOT).lconst_0();
+    code.lconst_0();
     for (int index = 0; index < components.length; index++) {
-      if (components[index].getType().isPrimitive()) {
-        code.loadConstant(1L << index).lor();
-      } else {
-        emitBoxedField(code, components[index])
-            .loadConstant(1L << index)
-            .invokestatic(
-                BASE, "addToMask", MethodTypeDesc.of(CD_long, CD_long, CD_Object, CD_long));
+      Class<?> type = components[index].getType();
+      code.aload(RECORD_SLOT)
+          .getfield(recordType, components[index].getName(), describeClass(type));
+      if (type == double.class) {
+        code.invokestatic(CD_Double, "doubleToRawLongBits", MethodTypeDesc.of(CD_long, CD_double));
+      } else if (type.isPrimitive()) {
+        code.conversion(TypeKind.from(type), TypeKind.LONG);
       }
+      ClassDesc valueType = type.isPrimitive() ? CD_long : CD_Object;
+      code.loadConstant(1L << index)
+          .invokestatic(BASE, "addToMask", MethodTypeDesc.of(CD_long, CD_long, valueType, CD_long));
     }
+    code.lstore(MASK_SLOT).aload(STREAM_SLOT).lload(MASK_SLOT);
     code.invokestatic(BASE, "writeMask", MethodTypeDesc.of(CD_void, WRITER, CD_long));
+  }
+
+  /** Leaves 0 on the stack if the component is absent. */
+  private static CodeBuilder emitMaskTest(CodeBuilder code, int index) {
+    return code.lload(MASK_SLOT).loadConstant(1L << index).land().lconst_0().lcmp();
   }
 
   /** Emits {@code return new Record((mask & 1) != 0 ? codecs[0].readValue(reader) : null, ...)}. */
@@ -139,7 +148,7 @@ final class RecordCodecGenerator {
 
   private void emitComponentRead(CodeBuilder code, int index) {
     Class<?> type = components[index].getType();
-    code.lload(MASK_SLOT).loadConstant(1L << index).land().lconst_0().lcmp();
+    emitMaskTest(code, index);
     code.ifThenElse(
         Opcode.IFNE,
         present -> {
