@@ -13,9 +13,11 @@ import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.ClusterSecret;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,13 @@ class LogReplayTest {
           2, "coordinator.lease.LeaseTable$TokenState",
           3, "coordinator.lease.StoreEpochs$Entry",
           4, "core.BlobRef");
+
+  /** The value types of table 0, by key. */
+  private static final Map<String, String> HISTORY_RECORDS =
+      Map.of(
+          "lineage", "raft.state.Lineage",
+          "cutoffs", "raft.state.LogCutoffs",
+          "discarded", "coordinator.lease.BlobLedger$DiscardedTokens");
 
   private static final Map<Integer, String> CATALOG_TABLES =
       Map.of(
@@ -104,12 +113,17 @@ class LogReplayTest {
         .toList();
   }
 
-  /** Returns the values of table 0 other than the log's time. */
-  private static List<String> listHistoryValues(RecordedLog log) {
-    return log.state().stream()
-        .filter(entry -> entry.key()[0] == 0 && !new String(entry.key(), UTF_8).contains("time"))
-        .map(entry -> HexFormat.of().formatHex(entry.value()))
-        .toList();
+  /** Decodes the values of table 0 other than the log's time. */
+  private static List<String> listHistoryValues(RecordedLog log) throws ClassNotFoundException {
+    List<String> values = new ArrayList<>();
+    for (var history : new TreeMap<>(HISTORY_RECORDS).entrySet()) {
+      values.addAll(describeRecords(log, Key.of(0).add(history.getKey()), history.getValue()));
+    }
+    assertThat(log.state())
+        .filteredOn(
+            entry -> entry.key()[0] == 0 && !new String(entry.key(), UTF_8).contains("time"))
+        .hasSameSizeAs(values);
+    return values;
   }
 
   /** Decodes records, whose bytes change when a component is appended. */
@@ -124,9 +138,13 @@ class LogReplayTest {
           .map(entry -> HexFormat.of().formatHex(entry.value()))
           .toList();
     }
+    return describeRecords(log, tag == 0 ? Key.of(tag).add("time") : Key.of(tag), typeName);
+  }
+
+  private static List<String> describeRecords(RecordedLog log, Key prefix, String typeName)
+      throws ClassNotFoundException {
     var store = new InMemoryKeyValueStore();
     log.state().forEach(entry -> store.put(entry.key(), entry.value()));
-    Key prefix = tag == 0 ? Key.of(tag).add("time") : Key.of(tag);
     return new RecordStore(store)
         .listPrefix(prefix, Class.forName("io.fenceline." + typeName)).stream()
             .map(Codec::toJson)
