@@ -13,8 +13,10 @@ import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.SchedulerRequest.LiveMemory;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.BlockService;
@@ -79,13 +81,8 @@ public final class WorkerNode implements AutoCloseable {
     blockService = new BlockService(context, plans, inputs, memory, options);
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
-    liveInputs =
-        new LiveInputs(
-            context,
-            feedInputs,
-            plans,
-            new ViewMemory(MemoryUse.RECENT_RECORDS.getLimit()),
-            memory.getPool());
+    var liveRecords = new ViewMemory(MemoryUse.RECENT_RECORDS.getLimit());
+    liveInputs = new LiveInputs(context, feedInputs, plans, liveRecords, memory.getPool());
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
@@ -95,7 +92,7 @@ public final class WorkerNode implements AutoCloseable {
             context.getTimeSource(),
             inputs.manifests(),
             memory.getPool(),
-            createDrivers(inputs, new FlowClient(context), batchDriver, liveInputs));
+            createDrivers(inputs, new FlowClient(context), batchDriver, liveInputs, liveRecords));
     PeerCalls.register(context);
     session =
         WorkerSession.start(
@@ -108,6 +105,14 @@ public final class WorkerNode implements AutoCloseable {
                     options.host(),
                     hostMonitor.isHostSlow(),
                     memory.getPool().getExclusiveByteCount()),
+            streamBytes ->
+                context.isAtLeast(FeatureLevel.RELEASE_0_7)
+                    ? new LiveMemory(
+                        memory.getPool().getLimit(),
+                        liveInputs.getReservedByteCount(),
+                        liveInputs.getEvictableByteCount(),
+                        streamBytes)
+                    : null,
             this::startAttempt);
     context
         .getMetrics()
@@ -200,7 +205,11 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static Function<RunMode, Driver> createDrivers(
-      InputServices inputs, FlowClient flows, BatchDriver batchDriver, LiveInputs liveInputs) {
+      InputServices inputs,
+      FlowClient flows,
+      BatchDriver batchDriver,
+      LiveInputs liveInputs,
+      ViewMemory liveRecords) {
     var replayDriver =
         new ReplayDriver(
             inputs,
@@ -208,8 +217,10 @@ public final class WorkerNode implements AutoCloseable {
             ThreadPools.createPool(
                 BatchThreads.createFactory("replay-fold-"),
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
+    // Research must not take the memory of a stream's own aggregator.
+    var liveReplay = new ReplayDriver(inputs, liveRecords, replayDriver.foldPool());
     var liveDriver =
-        new ChainDriver(replayDriver, flows, new LiveDriver(liveInputs, batchDriver, replayDriver));
+        new ChainDriver(liveReplay, flows, new LiveDriver(liveInputs, batchDriver, liveReplay));
     return mode ->
         new StateDriver(
             flows,

@@ -122,7 +122,8 @@ public final class SchedulerBenchmark implements Runnable {
 
   private void sendPoll(NodeId workerId, List<Lease> receivedLeases) {
     var poll =
-        new PollDirectives(workerId, 0, 1_000, CAPACITY, false, receivedLeases, List.of(), false);
+        new PollDirectives(
+            workerId, 0, 1_000, CAPACITY, false, receivedLeases, List.of(), false, null);
     messages.add(() -> scheduler.recordPoll(poll));
   }
 

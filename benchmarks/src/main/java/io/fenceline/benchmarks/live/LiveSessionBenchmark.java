@@ -14,6 +14,7 @@ import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.HeapReserver;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.PastSteps;
@@ -155,12 +156,13 @@ public final class LiveSessionBenchmark implements Runnable {
     loadAggregators(recordings, time, false);
     long loadedNanos = System.nanoTime();
     PastSteps.computeSteps(
-            createContext(KeyPartition.ALL, false),
-            demands,
-            series -> series.findNextStep(time) - requireNonNull(demands.get(series)).horizon() - 1,
-            recordings,
-            time)
-        .forEach((series, updates) -> updates.forEach(update -> checkUpdate(series, update)));
+        createContext(KeyPartition.ALL, false),
+        demands,
+        series -> series.findNextStep(time) - requireNonNull(demands.get(series)).horizon() - 1,
+        recordings,
+        time,
+        Long.MAX_VALUE,
+        this::checkUpdate);
     System.out.printf(
         "%d, %,d, %d, %d, %.2f, %d, %d%n",
         (time - START_TIME) / Times.MINUTE,
@@ -192,7 +194,8 @@ public final class LiveSessionBenchmark implements Runnable {
         tasks -> (isMeasured ? tasks.stream() : tasks.parallelStream()).forEach(Runnable::run),
         1,
         retentionSeconds * Times.SECOND,
-        partRowCount);
+        partRowCount,
+        HeapReserver.UNLIMITED);
   }
 
   private void recordUpdate(Series series, BarUpdate update) {

@@ -104,7 +104,7 @@ final class LeaseRevoker {
    * A worker that follows the inputs builds a small state about as fast as an idle standby does.
    */
   private boolean canMoveQuickly(Placement stream, long nowNanos) {
-    FlowDescriptor flow = stream.run.spec.flow();
+    FlowDescriptor flow = stream.run.getSizedFlow();
     return stream.run.hasReadyStandby(nowNanos)
         || (flow.cost().hasSmallState()
             && stream.attemptIndex < MAX_BACKOFF_EXPONENT
@@ -121,6 +121,6 @@ final class LeaseRevoker {
     return (stream.run.hasReadyStandby(nowNanos)
             || stream.worker.getDrainNanos(nowNanos) > STANDBY_WAIT_NANOS)
         && workers.listWorkers().stream()
-            .anyMatch(other -> other.canRunStream(stream.run.spec.flow()));
+            .anyMatch(other -> other.canRunStream(stream.run.getSizedFlow()));
   }
 }

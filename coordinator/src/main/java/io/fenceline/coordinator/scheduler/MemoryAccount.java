@@ -2,7 +2,13 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.MemoryShares;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.SchedulerRequest.LiveMemory;
 import io.fenceline.protocol.gate.WorkerCapacity;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that the estimates of one worker's tasks, streams and standbys take. Its limits are
@@ -16,14 +22,33 @@ final class MemoryAccount {
   private long poolBytes;
 
   private long streamBytes;
+
+  /** What the live feed has reserved, and the part of that which a stream can evict. */
+  private long feedBytes;
+
+  private long cacheBytes;
+  private final Map<RunId, Long> standbyBytesByRunId = new LinkedHashMap<>();
   private long standbyBytes;
   private long slotBytes;
   private long mediumBytes;
   private long longBytes;
 
-  void setCapacity(WorkerCapacity capacity) {
-    capacityBytes = capacity.memoryBytes();
+  /** Without {@code live}, the capacity already lacks the live feed's memory. */
+  void setCapacity(WorkerCapacity capacity, @Nullable LiveMemory live) {
+    capacityBytes = live == null ? capacity.memoryBytes() : live.limitBytes();
     poolBytes = capacityBytes + capacity.exclusiveBytes();
+    feedBytes = live == null ? 0 : live.feedBytes();
+    cacheBytes = live == null ? 0 : live.cacheBytes();
+  }
+
+  /** Returns the most that one task or stream can have. */
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns the memory that the live feed leaves to streams and standbys. */
+  long getStreamCapacityBytes() {
+    return capacityBytes - feedBytes;
   }
 
   /** {@code count} is 1 to add {@code placement}, and -1 to remove it. */
@@ -38,8 +63,15 @@ final class MemoryAccount {
     }
   }
 
-  void addStandby(FlowDescriptor flow, int count) {
-    standbyBytes += count * flow.cost().getStandbyMemoryBytes();
+  /** Adds, resizes or with {@code bytes} 0 removes a standby. */
+  void setStandbyBytes(RunId runId, long bytes) {
+    standbyBytes += bytes - standbyBytesByRunId.getOrDefault(runId, 0L);
+    standbyBytesByRunId.compute(runId, (_, _) -> bytes == 0 ? null : bytes);
+  }
+
+  /** Returns the standby that needs the most memory. There must be one. */
+  RunId findLargestStandby() {
+    return Collections.max(standbyBytesByRunId.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
   boolean hasStandbys() {
@@ -48,27 +80,27 @@ final class MemoryAccount {
 
   /** Returns the memory that is free for a stream or standby. */
   long getFreeStreamBytes() {
-    return getUsableBytes(true) - standbyBytes;
+    return getUsableBytes(true) - cacheBytes - standbyBytes;
   }
 
   /** Returns the memory that is free for them once the tasks in slots have ended. */
   long getIdleStreamBytes() {
-    return capacityBytes - streamBytes - standbyBytes;
+    return getStreamCapacityBytes() - streamBytes - standbyBytes;
   }
 
   /** Returns the memory that streams leave to a further stream. */
   long getMaxStreamBytes() {
-    return capacityBytes - streamBytes;
+    return getStreamCapacityBytes() + cacheBytes - streamBytes;
   }
 
   /** Returns the memory that streams leave to tasks. */
   long getMaxTaskBytes() {
-    return computeLimitBeside(streamBytes);
+    return computeLimitBeside(feedBytes + streamBytes);
   }
 
   /** Returns the memory that streams and standbys leave to tasks. */
   long getIdleTaskBytes() {
-    return computeLimitBeside(streamBytes + standbyBytes);
+    return computeLimitBeside(feedBytes + streamBytes + standbyBytes);
   }
 
   long getFreeTaskBytes() {
@@ -77,7 +109,9 @@ final class MemoryAccount {
 
   /** Returns the memory that is free for a stream, or for a task, once the standbys are evicted. */
   long getUsableBytes(boolean isStream) {
-    return isStream ? computeLimitBeside(slotBytes) - streamBytes : getMaxTaskBytes() - slotBytes;
+    return isStream
+        ? computeLimitBeside(slotBytes) - (feedBytes - cacheBytes) - streamBytes
+        : getMaxTaskBytes() - slotBytes;
   }
 
   /** The memory of standbys counts only for a task that would never fit beside them. */

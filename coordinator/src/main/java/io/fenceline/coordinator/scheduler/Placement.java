@@ -96,7 +96,7 @@ final class Placement {
   }
 
   long getMemoryBytes() {
-    return run.spec.flow().cost().memoryBytes();
+    return (usesSlot() ? run.spec.flow() : run.getSizedFlow()).cost().memoryBytes();
   }
 
   boolean usesSlot() {

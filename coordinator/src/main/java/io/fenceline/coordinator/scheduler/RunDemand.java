@@ -6,6 +6,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.ColumnChoice;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskKind;
 import java.util.LinkedHashSet;
@@ -36,6 +37,7 @@ final class RunDemand {
 
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();
+  private FlowDescriptor sizedFlow;
   private SharedWindows sharedWindows = new SharedWindows();
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
@@ -46,10 +48,29 @@ final class RunDemand {
 
   RunDemand(RunSpec spec, FairQueue queue, Burst burst, long sequence, long startNanos) {
     this.spec = spec;
+    sizedFlow = spec.flow();
     this.queue = queue;
     this.burst = burst;
     this.sequence = sequence;
     this.startNanos = startNanos;
+  }
+
+  /** Returns its flow, with the memory that a worker has measured in place of a lower estimate. */
+  FlowDescriptor getSizedFlow() {
+    return sizedFlow;
+  }
+
+  /** Sets the memory of its stream, and returns whether that has changed. */
+  boolean setStreamBytes(long bytes) {
+    if (bytes == sizedFlow.cost().memoryBytes()) {
+      return false;
+    }
+    List<Placement> streams =
+        placements.stream().filter(placement -> !placement.usesSlot()).toList();
+    streams.forEach(stream -> stream.worker.addUsage(stream, -1));
+    sizedFlow = spec.flow().withCost(spec.flow().cost().withMemoryBytes(bytes));
+    streams.forEach(stream -> stream.worker.addUsage(stream, 1));
+    return true;
   }
 
   void setPendingWindows(List<WindowRange> windows) {

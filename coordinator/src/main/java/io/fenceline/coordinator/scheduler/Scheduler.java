@@ -15,7 +15,6 @@ import io.fenceline.protocol.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.protocol.gate.SchedulerRequest.ReportInterval;
 import io.fenceline.protocol.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.protocol.gate.TaskKind;
-import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.protocol.lease.Lease;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -105,6 +104,9 @@ public final class Scheduler {
           .findRun(runId)
           .ifPresent(run -> run.standbyReportNanos = clock.getAsLong());
     }
+    if (report.liveMemory() != null) {
+      report.liveMemory().streamBytes().forEach(this::resizeStream);
+    }
     return new ReportInterval(workers.getReportIntervalNanos());
   }
 
@@ -176,8 +178,11 @@ public final class Scheduler {
     List<WorkerState> available =
         workers.listWorkers().stream().filter(WorkerState::isAvailable).toList();
     // A run must not be refused because the only worker that it fits is briefly unavailable.
-    List<WorkerCapacity> capacities =
-        workers.listWorkers().stream().map(WorkerState::getCapacity).toList();
+    long maxMemoryBytes =
+        workers.listWorkers().stream()
+            .mapToLong(worker -> worker.memory.getCapacityBytes())
+            .max()
+            .orElse(0);
     return new ClusterLoad(
         available.size(),
         available.stream()
@@ -186,7 +191,7 @@ public final class Scheduler {
             .sum(),
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
-        capacities.stream().mapToLong(WorkerCapacity::memoryBytes).max().orElse(0),
+        maxMemoryBytes,
         queue.countRunsByOwner(),
         queue.estimateQueueSeconds(getForecast()));
   }
@@ -322,6 +327,13 @@ public final class Scheduler {
     return attemptIndex < 2
         ? 0
         : RETRY_BACKOFF_NANOS << Math.min(attemptIndex - 2, MAX_BACKOFF_EXPONENT);
+  }
+
+  private void resizeStream(RunId runId, long bytes) {
+    RunDemand run = getShard(runId.getGroupId()).findRun(runId).orElse(null);
+    if (run != null && run.setStreamBytes(bytes)) {
+      workers.listWorkers().forEach(worker -> worker.resizeStandby(run));
+    }
   }
 
   private void notifyWorker(WorkerState worker) {

@@ -46,9 +46,7 @@ final class StandbyPlanner {
       }
     }
     for (Placement stream : uncoveredStreams.values()) {
-      workers
-          .chooseStandbyWorker(stream, nowNanos)
-          .ifPresent(worker -> worker.addStandby(stream.toAssignment()));
+      workers.chooseStandbyWorker(stream, nowNanos).ifPresent(worker -> worker.addStandby(stream));
     }
     for (WorkerState worker : workers.listWorkers()) {
       worker.standbys.isPlanned = true;

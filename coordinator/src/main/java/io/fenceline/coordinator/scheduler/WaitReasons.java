@@ -21,7 +21,7 @@ final class WaitReasons {
     if (waitingTask.isEmpty() && run.countUnreservedWindows() == 0) {
       return "Another run of the same flow is computing its windows";
     }
-    FlowDescriptor flow = run.spec.flow();
+    FlowDescriptor flow = run.getSizedFlow();
     List<WorkerState> workers =
         pool.listWorkers().stream().filter(worker -> worker.canRunKernel(flow)).toList();
     if (workers.isEmpty()) {

@@ -164,7 +164,7 @@ final class WorkerPool {
    * the task is a stream, a retry or the first of its burst, holds a worker for it.
    */
   @Nullable WorkerState chooseWorker(RunDemand run, Task task, boolean usesReservedSlot) {
-    FlowDescriptor flow = run.spec.flow();
+    FlowDescriptor flow = task.kind() == TaskKind.STREAM ? run.getSizedFlow() : run.spec.flow();
     List<WorkerTier> tiers = slowStart.selectTiers(flow, task);
     boolean mayWait = !usesReservedSlot && task.taskId() == Grant.NEW_TASK;
     Predicate<WorkerState> isOnSweepHost = selectSweepHosts(tiers, run, task);
@@ -349,7 +349,7 @@ final class WorkerPool {
 
   /** Returns the best worker for a stream's standby: another one, with spare time and memory. */
   Optional<WorkerState> chooseStandbyWorker(Placement stream, long nowNanos) {
-    FlowDescriptor flow = stream.run.spec.flow();
+    FlowDescriptor flow = stream.run.getSizedFlow();
     RunId runId = stream.run.spec.runId();
     double sharingNanos = computeSharingNanos(flow);
     return workers.values().stream()
@@ -359,7 +359,7 @@ final class WorkerPool {
                         <= MAX_STANDBY_LOAD_NANOS * worker.getCapacity().slotCount())
                 && worker.memory.getFreeStreamBytes() >= flow.cost().memoryBytes()
                 && worker.memory.getIdleStreamBytes() - flow.cost().memoryBytes()
-                    >= worker.getCapacity().memoryBytes() / 4)
+                    >= worker.memory.getStreamCapacityBytes() / 4)
         .filter(worker ->
             worker.acceptsStandbys(nowNanos)
                 && (!worker.isSpare() || worker.getStreamCount() > 0)

@@ -2,8 +2,6 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.RunId;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,15 +23,6 @@ final class WorkerStandbys {
 
   List<RunId> listPlannedRunIds() {
     return List.copyOf(planned.keySet());
-  }
-
-  /** Returns the planned standby that needs the most memory. There must be one. */
-  RunId findLargestRunId() {
-    return Collections.max(
-            planned.values(),
-            Comparator.comparingLong(primary -> primary.run().flow().cost().memoryBytes()))
-        .run()
-        .runId();
   }
 
   void addPlacedStream(RunId runId, int count) {

@@ -103,7 +103,7 @@ final class WorkerState {
     }
     completedTaskCount = Math.max(completedTaskCount, poll.endedAttemptCount());
     capacity = poll.capacity();
-    memory.setCapacity(capacity);
+    memory.setCapacity(capacity, poll.liveMemory());
     drainStartNanos = isDraining ? drainStartNanos : nowNanos;
     isDraining = poll.isDraining();
     directives.reportsSpare = poll.isSpare();
@@ -130,6 +130,9 @@ final class WorkerState {
 
   void recordProgress(ReportProgress report, long nowNanos) {
     recordContact(nowNanos);
+    if (isRegistered && report.liveMemory() != null) {
+      memory.setCapacity(capacity, report.liveMemory());
+    }
     firstMemoryWaiterClass = null;
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
@@ -245,9 +248,18 @@ final class WorkerState {
         && health.getDelayNanos(nowNanos) < Lease.DURATION.toNanos();
   }
 
-  void addStandby(Assignment primary) {
+  void addStandby(Placement stream) {
+    Assignment primary = stream.toAssignment();
     standbys.planned.put(primary.run().runId(), primary);
+    resizeStandby(stream.run);
     addStandbyUsage(primary.run().flow(), 1);
+  }
+
+  /** Counts the standby of {@code run}, if it has one, with the run's present size. */
+  void resizeStandby(RunDemand run) {
+    if (standbys.planned.containsKey(run.spec.runId())) {
+      memory.setStandbyBytes(run.spec.runId(), run.getSizedFlow().cost().getStandbyMemoryBytes());
+    }
   }
 
   /**
@@ -255,14 +267,16 @@ final class WorkerState {
    * streams' keys grow after they are placed.
    */
   void shedStandbys() {
-    while (memory.hasStandbys() && memory.getIdleStreamBytes() < capacity.memoryBytes() / 8) {
-      removeStandby(standbys.findLargestRunId());
+    while (memory.hasStandbys()
+        && memory.getIdleStreamBytes() < memory.getStreamCapacityBytes() / 8) {
+      removeStandby(memory.findLargestStandby());
     }
   }
 
   void removeStandby(RunId runId) {
     Assignment primary = standbys.planned.remove(runId);
     if (primary != null) {
+      memory.setStandbyBytes(runId, 0);
       addStandbyUsage(primary.run().flow(), -1);
     }
   }
@@ -410,7 +424,7 @@ final class WorkerState {
   }
 
   private void addStandbyUsage(FlowDescriptor flow, int count) {
-    memory.addStandby(flow, count);
+
     streamLoad.addStream(flow, count);
     onChange.accept(this);
   }

@@ -10,6 +10,7 @@ import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.SchedulerRequest.LiveMemory;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import java.time.Duration;
@@ -443,6 +444,46 @@ class PlacementTest {
     assertThat(cluster.scheduler.listWaitReasons(streams).values())
         .hasSize(2)
         .allMatch(reason -> reason.contains("live streams leave"));
+  }
+
+  @Test
+  void placesStreamsByTheirReportedSizes() {
+    cluster.addWorkers(2, 1);
+    var cost = new CostEstimate(0, Times.MILLISECOND, 10);
+    RunId early = cluster.submitRun("bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", cost);
+    SchedulerFixture.Worker holder = cluster.workers.getFirst();
+    assertThat(holder.assignments).hasSize(1);
+    holder.liveMemory = new LiveMemory(1_000, 0, 0, Map.of(early, 700L));
+    cluster.advanceMillis(100);
+
+    cluster.submitRun(
+        "bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", cost.withMemoryBytes(700));
+    cluster.killWorker(holder);
+    cluster.advanceMillis(3_000);
+
+    assertThat(holder.assignments).hasSize(1);
+    assertThat(cluster.listAssignments()).hasSize(1);
+    assertThat(cluster.scheduler.listWaitReasons(List.of(early)).get(early))
+        .contains("live streams leave");
+  }
+
+  @Test
+  void theLiveFeedGivesItsCacheToStreamsAndLeavesTasksTheirPart() {
+    SchedulerFixture.Worker worker =
+        cluster.addWorker(new WorkerCapacity(8, 0, Set.of(1), null, false, 200));
+    worker.liveMemory = new LiveMemory(1_000, 1_000, 500, Map.of());
+    var cost = new CostEstimate(0, Times.MILLISECOND, 501);
+    cluster.submitRun("bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", cost);
+
+    RunId batch = submitWithMemory("alice", 1, 200);
+    RunId stream =
+        cluster.submitRun(
+            "bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", cost.withMemoryBytes(500));
+
+    assertThat(cluster.listAssignments())
+        .extracting(task -> task.run().runId())
+        .containsExactlyInAnyOrder(batch, stream);
+    assertThat(cluster.scheduler.getLoad().maxWorkerMemoryBytes()).isEqualTo(1_000);
   }
 
   @Test

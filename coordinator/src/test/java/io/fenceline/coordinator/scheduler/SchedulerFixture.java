@@ -21,6 +21,7 @@ import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.SchedulerRequest;
 import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.protocol.gate.SchedulerRequest.Directives;
 import io.fenceline.protocol.gate.SchedulerRequest.PollDirectives;
@@ -49,6 +50,7 @@ final class SchedulerFixture {
   static final class Worker {
     final NodeId workerId;
     WorkerCapacity capacity;
+    SchedulerRequest.LiveMemory liveMemory;
     final Map<Lease, Assignment> assignments = new LinkedHashMap<>();
     final List<Assignment> earlyTasks = new ArrayList<>();
     final Set<RunId> standbyRunIds = new HashSet<>();
@@ -253,7 +255,8 @@ final class SchedulerFixture {
         new ReportProgress(
             worker.workerId,
             progress,
-            worker.reportsReadyStandbys ? List.copyOf(worker.standbyRunIds) : List.of()));
+            worker.reportsReadyStandbys ? List.copyOf(worker.standbyRunIds) : List.of(),
+            worker.liveMemory));
   }
 
   void exchangeMessages() {
@@ -296,7 +299,8 @@ final class SchedulerFixture {
                 worker.isDraining,
                 List.copyOf(worker.assignments.keySet()),
                 List.copyOf(worker.standbyRunIds),
-                worker.isSpare));
+                worker.isSpare,
+                worker.liveMemory));
         scheduler.deliverDirectives(
             worker.workerId::equals, (_, directives) -> worker.applyDirectives(directives));
       }

@@ -11,6 +11,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.engine.bars.live.HeapReserver;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.PrivateAggregator;
@@ -105,7 +106,8 @@ class CellPartsTest {
             AggregatorContext.createTaskRunner(Runnable::run),
             1,
             SECOND,
-            partRowCount);
+            partRowCount,
+            HeapReserver.UNLIMITED);
     return new PrivateAggregator(plan, 1, context, Map.of());
   }
 

@@ -57,12 +57,13 @@ final class SimulatedFeed {
       AggregatorContext context = recordings.drawContext(new KeyPartition(index, partitionCount));
       LiveAggregator.Listener listener = createListener(context, List.of(stream));
       PastSteps.computeSteps(
-              context,
-              demands,
-              series -> windowBar - requireNonNull(demands.get(series)).horizon(),
-              recordings.drawRecordings(),
-              time)
-          .forEach((series, updates) -> updates.forEach(each -> listener.addUpdate(series, each)));
+          context,
+          demands,
+          series -> windowBar - requireNonNull(demands.get(series)).horizon(),
+          recordings.drawRecordings(),
+          time,
+          recordings.random().nextBoolean() ? Long.MAX_VALUE : recordings.random().nextLong(100),
+          listener);
     }
     streams.add(stream);
     restartPartitions();

@@ -34,6 +34,19 @@ public record CostEstimate(
     this(setupNanos, windowNanos, memoryBytes, false, 0, 0, 0, 0, 0);
   }
 
+  public CostEstimate withMemoryBytes(long newMemoryBytes) {
+    return new CostEstimate(
+        setupNanos,
+        windowNanos,
+        newMemoryBytes,
+        isSequential,
+        bucketSetupNanos,
+        bucketWindowNanos,
+        windowByteCount,
+        stageSetupNanos,
+        stageWindowNanos);
+  }
+
   public boolean allowsThreads() {
     return windowByteCount > 0;
   }

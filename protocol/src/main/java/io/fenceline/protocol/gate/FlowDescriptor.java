@@ -35,6 +35,11 @@ public record FlowDescriptor(
     this(flowId, definition, kernelVersion, inputKey, cost, null, false);
   }
 
+  public FlowDescriptor withCost(CostEstimate newCost) {
+    return new FlowDescriptor(
+        flowId, definition, kernelVersion, inputKey, newCost, columns, checksIntegers);
+  }
+
   public FlowDescriptor withDefinition(byte[] newDefinition) {
     return new FlowDescriptor(
         flowId, newDefinition, kernelVersion, inputKey, cost, columns, checksIntegers);

@@ -31,6 +31,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * @param receivedLeases acknowledges the assignments in the previous reply
    * @param standbyRunIds the runs for which the worker has started a standby
    * @param isSpare what a scheduler last told it, or null
+   * @param liveMemory null before feature level 0.7.0
    */
   record PollDirectives(
       NodeId workerId,
@@ -40,7 +41,8 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
       boolean isDraining,
       List<Lease> receivedLeases,
       List<RunId> standbyRunIds,
-      @Nullable Boolean isSpare)
+      @Nullable Boolean isSpare,
+      @Nullable LiveMemory liveMemory)
       implements SchedulerRequest<Directives> {
     @Override
     public Duration getTimeout() {
@@ -77,9 +79,28 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
         new Directives(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), null);
   }
 
-  /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */
+  /**
+   * What a worker's pool really holds for live work, which replaces the estimates.
+   *
+   * @param limitBytes {@link WorkerCapacity#memoryBytes} without the live feed
+   * @param feedBytes what the live feed has reserved
+   * @param cacheBytes the part of that which it gives up to a stream
+   * @param streamBytes what each stream has asked for, if that has ever exceeded its estimate. The
+   *     pool may have refused it
+   */
+  record LiveMemory(
+      long limitBytes, long feedBytes, long cacheBytes, Map<RunId, Long> streamBytes) {}
+
+  /**
+   * Shows that a worker is alive, and lists its attempts and the standbys that have caught up.
+   *
+   * @param liveMemory null before feature level 0.7.0
+   */
   record ReportProgress(
-      NodeId workerId, List<AttemptProgress> attempts, List<RunId> readyStandbyRunIds)
+      NodeId workerId,
+      List<AttemptProgress> attempts,
+      List<RunId> readyStandbyRunIds,
+      @Nullable LiveMemory liveMemory)
       implements SchedulerRequest<ReportInterval> {}
 
   /** The time until the next report of a worker that has attempts or standbys. */

@@ -50,7 +50,8 @@ final class SimulatedWorker {
             false,
             receivedLeases,
             List.copyOf(standbyRunIds),
-            false);
+            false,
+            null);
     cluster.network.callGroup(
         process,
         poll,
@@ -79,7 +80,7 @@ final class SimulatedWorker {
           attempts.values().stream().map(SimulatedAttempt::getProgress).toList();
       cluster.network.callGroup(
           process,
-          new ReportProgress(process.nodeId, progress, List.copyOf(standbyRunIds)),
+          new ReportProgress(process.nodeId, progress, List.copyOf(standbyRunIds), null),
           _ -> {});
     }
   }

@@ -42,6 +42,7 @@ class CaughtUpReportIT {
         WorkerSession.start(
             cluster.getContext(),
             () -> capacity,
+            _ -> null,
             attempt -> {
               if (attempt.getAssignment().attemptIndex() > 0) {
                 retry.complete(attempt);

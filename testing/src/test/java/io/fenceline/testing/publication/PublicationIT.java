@@ -200,6 +200,7 @@ class PublicationIT {
     return WorkerSession.start(
         cluster.getContext(),
         () -> capacity,
+        _ -> null,
         attempt -> {
           if (attempt.getAssignment().lease().fenceToken() == Lease.NO_TOKEN) {
             // The lease then starts another attempt.

@@ -245,7 +245,7 @@ public final class BarLoader {
         && !StagedPlan.of(fragment, fragment.keyCount()).hasStages();
   }
 
-  private static boolean isShortage(Throwable failure) {
+  public static boolean isShortage(Throwable failure) {
     ErrorCode code = FencelineException.from(failure).getErrorCode();
     return code == ErrorCode.LIMIT_EXCEEDED || code == ErrorCode.OVERLOADED;
   }

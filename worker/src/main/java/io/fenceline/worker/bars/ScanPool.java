@@ -13,6 +13,7 @@ import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.ScanReserver;
 import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.engine.bars.block.TrimmedScan;
 import io.fenceline.worker.input.SegmentCache;
@@ -20,6 +21,7 @@ import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.CorePool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -27,7 +29,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Computes bar blocks. Downloads run ahead of the scans, but not far. */
@@ -89,7 +90,7 @@ final class ScanPool implements AutoCloseable {
     }
     try {
       BlockCache.checkNotAbandoned();
-      Function<LongConsumer, List<BarBlock>> scan = prepareScan(group);
+      Function<ScanReserver, List<BarBlock>> scan = prepareScan(group);
       BlockJob.Result result = BlockJob.Result.compute(threads, () -> scanSegments(scan));
       computedBlockCount.add(result.blocks().size());
       return result;
@@ -124,7 +125,7 @@ final class ScanPool implements AutoCloseable {
   }
 
   /** Caches the group's segments if they fit, and returns a scan that takes a reserver. */
-  private Function<LongConsumer, List<BarBlock>> prepareScan(BarBlockGroup group) {
+  private Function<ScanReserver, List<BarBlock>> prepareScan(BarBlockGroup group) {
     try (var _ = Trace.enterPhase(Phase.INPUTS)) {
       SegmentLoader loader = segments.loadUsedParts(SegmentUsage.listUsages(group));
       return reserver ->
@@ -145,23 +146,46 @@ final class ScanPool implements AutoCloseable {
     }
   }
 
-  /** A scan holds parts of its blocks twice. If only one copy fits the pool, it runs alone. */
-  private List<BarBlock> scanSegments(Function<LongConsumer, List<BarBlock>> scan) {
-    try (MemoryPool.Reservation reservation = memory.openReservation(use, "A scan of records");
-        CorePool.Permit core = corePermits.get()) {
-      LongConsumer reserver =
-          byteCount -> {
-            // A trimmed scan can start again, and must not wait for memory while it holds some.
-            core.close();
-            reservation.close();
-            try (var _ = Trace.enterPhase(Phase.MEMORY)) {
-              reservation.growTo(
-                  Math.max(
-                      byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
-            }
-            core.acquireCore();
-          };
+  private List<BarBlock> scanSegments(Function<ScanReserver, List<BarBlock>> scan) {
+    try (CorePool.Permit core = corePermits.get();
+        var reserver = new ScanMemory(core)) {
       return scan.apply(reserver);
+    }
+  }
+
+  /** A scan holds parts of its blocks twice. If only one copy fits the pool, it runs alone. */
+  private final class ScanMemory implements ScanReserver, AutoCloseable {
+    private final CorePool.Permit core;
+    private final MemoryPool.Reservation reservation =
+        memory.openReservation(use, "A scan of records");
+    private final List<MemoryPool.Reservation> additions = new ArrayList<>();
+
+    ScanMemory(CorePool.Permit core) {
+      this.core = core;
+    }
+
+    @Override
+    public void reserveBytes(long byteCount) {
+      // A scan can start again, and must not wait for memory while it holds some.
+      core.close();
+      close();
+      try (var _ = Trace.enterPhase(Phase.MEMORY)) {
+        reservation.growTo(
+            Math.max(byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+      }
+      core.acquireCore();
+    }
+
+    @Override
+    public boolean tryAddBytes(long byteCount) {
+      return reservation.tryReserveMore(2 * byteCount).map(additions::add).orElse(false);
+    }
+
+    @Override
+    public void close() {
+      additions.forEach(MemoryPool.Reservation::close);
+      additions.clear();
+      reservation.close();
     }
   }
 }

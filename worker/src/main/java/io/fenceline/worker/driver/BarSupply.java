@@ -16,6 +16,10 @@ enum BarSupply {
   PARTITIONS,
   /** Bar blocks, which all workers compute and share. */
   BLOCKS,
+  /**
+   * Blocks in place of the partitions. If a scan has no memory either, an aggregator of its own.
+   */
+  BLOCKS_OR_REPLAY,
   /** An aggregator of its own, because each block would read much more than its bars. */
   REPLAY;
 
@@ -25,8 +29,13 @@ enum BarSupply {
   /** An empty step costs as much as this many cells. */
   private static final int MIN_KEY_COUNT = 64;
 
-  /** Chooses for the bars from the lookback of {@code window} to the frontier of the manifests. */
-  static BarSupply chooseSupply(Plan plan, long window, List<Manifest> manifests) {
+  /**
+   * Chooses for the bars from the lookback of {@code window} to the frontier of the manifests.
+   *
+   * @param isRefused whether the partitions have just been unable to provide them
+   */
+  static BarSupply chooseSupply(
+      Plan plan, long window, List<Manifest> manifests, boolean isRefused) {
     Schedule schedule = plan.getSchedule();
     long frontier = LiveInputs.findFrontier(manifests);
     long windowBar = schedule.getLastBarOfWindow(window);
@@ -55,6 +64,12 @@ enum BarSupply {
         }
       }
     }
-    return fitsPartitions ? PARTITIONS : fitsBlocks ? BLOCKS : REPLAY;
+    if (fitsPartitions && !isRefused) {
+      return PARTITIONS;
+    }
+    if (!fitsBlocks) {
+      return REPLAY;
+    }
+    return fitsPartitions ? BLOCKS_OR_REPLAY : BLOCKS;
   }
 }

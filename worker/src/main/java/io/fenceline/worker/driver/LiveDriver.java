@@ -19,6 +19,7 @@ import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,9 +42,18 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   @Override
   public void computeWindows(TaskContext task) {
     boolean isShared = true;
+    boolean isRefused = false;
     while (!task.getOutput().isComplete()) {
+      long firstWindow = task.getOutput().getNextWindow();
       try {
-        followFeed(task, isShared);
+        followFeed(task, isShared, isRefused);
+      } catch (StepSubscription.StepsUnavailableException e) {
+        LOGGER.info(
+            "Run {} catches up from the recording: {}", task.getRun().runId(), e.getMessage());
+        if (isRefused && task.getOutput().getNextWindow() == firstWindow) {
+          task.sleepUntil(System.nanoTime() + RETRY_NANOS);
+        }
+        isRefused = true;
       } catch (StepSubscription.SeriesFailure failure) {
         // A shared series covers other streams' keys and aggregates, so its errors are not the
         // run's.
@@ -65,13 +75,15 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     }
   }
 
-  private void followFeed(TaskContext task, boolean isShared) {
-    BarSupply supply = catchUp(task);
+  private void followFeed(TaskContext task, boolean isShared, boolean isRefused) {
+    BarSupply supply = catchUp(task, isRefused);
     if (task.getOutput().isComplete()) {
       return;
     }
+    List<Manifest> manifests =
+        liveInputs.getManifests(task.getPlan(), getScheduledWindow(task), MAX_MANIFEST_AGE);
     try (StepSubscription subscription =
-        liveInputs.subscribe(task, isShared, supply == BarSupply.PARTITIONS)) {
+        liveInputs.subscribe(task, isShared, supply == BarSupply.PARTITIONS, manifests)) {
       if (supply == BarSupply.PARTITIONS) {
         if (task.isStandby() && task.getRun().flow().cost().hasSmallState()) {
           awaitPromotion(task, subscription);
@@ -88,7 +100,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   }
 
   /** Computes windows until the stream is near the frontier, and returns its lookback's supply. */
-  private BarSupply catchUp(TaskContext task) {
+  private BarSupply catchUp(TaskContext task, boolean isRefused) {
     Plan plan = task.getPlan();
     Schedule schedule = plan.getSchedule();
     TaskOutput output = task.getOutput();
@@ -103,7 +115,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
           Math.min(
               output.getLastWindow(),
               schedule.findLastSealedWindow(LiveInputs.findFrontier(manifests)));
-      BarSupply supply = BarSupply.chooseSupply(plan, nextWindow, manifests);
+      BarSupply supply = BarSupply.chooseSupply(plan, nextWindow, manifests, isRefused);
       if (lastWindow <= nextWindow
           || schedule.getLastBarOfWindow(lastWindow) - schedule.getLastBarOfWindow(nextWindow)
               <= Math.max(
@@ -116,17 +128,53 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   }
 
   private void computeWindowsThrough(TaskContext task, long lastWindow, BarSupply supply) {
-    if (supply == BarSupply.REPLAY) {
-      replayDriver.computeWindowsThrough(task, lastWindow);
-    } else {
-      batchDriver.computeWindowsThrough(task, lastWindow);
-    }
+    callWithSupply(
+        task,
+        supply,
+        usesReplay -> {
+          if (usesReplay) {
+            replayDriver.computeWindowsThrough(task, lastWindow);
+          } else {
+            batchDriver.computeWindowsThrough(task, lastWindow);
+          }
+          return true;
+        });
     task.getOutput().commitWindows();
+  }
+
+  private BarLoader.LoadedBars loadLookback(TaskContext task, long window, BarSupply supply) {
+    return callWithSupply(
+        task,
+        supply,
+        usesReplay ->
+            usesReplay
+                ? replayDriver.loadLookback(task, window)
+                : batchDriver.barLoader().loadLookback(task, window));
+  }
+
+  /** {@code reader} gets whether to replay the recording instead of reading blocks. */
+  private static <T> T callWithSupply(
+      TaskContext task, BarSupply supply, Function<Boolean, T> reader) {
+    try {
+      return reader.apply(supply == BarSupply.REPLAY);
+    } catch (FencelineException e) {
+      if (supply != BarSupply.BLOCKS_OR_REPLAY || !BarLoader.isShortage(e)) {
+        throw e;
+      }
+      LOGGER.info("Run {} folds its own bars: {}", task.getRun().runId(), e.getMessage());
+      task.releaseState();
+      return reader.apply(true);
+    }
   }
 
   /** The mirror keeps the lookback, from which a small state is rebuilt in milliseconds. */
   private static void awaitPromotion(TaskContext task, StepSubscription subscription) {
-    subscription.fetchLookback();
+    try {
+      subscription.fetchLookback();
+    } catch (StepSubscription.StepsUnavailableException e) {
+      LOGGER.info(
+          "The standby of run {} keeps no lookback: {}", task.getRun().runId(), e.getMessage());
+    }
     task.idleUntilPromotion();
   }
 
@@ -201,10 +249,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       computeWindowsThrough(task, window - 1, supply);
     }
     StepEvaluator evaluator;
-    try (BarLoader.LoadedBars history =
-        supply == BarSupply.REPLAY
-            ? replayDriver.loadLookback(task, window)
-            : batchDriver.barLoader().loadLookback(task, window)) {
+    try (BarLoader.LoadedBars history = loadLookback(task, window, supply)) {
       long windowBar = schedule.getLastBarOfWindow(window);
       var source = new LiveBarSource(plan, history.source(), windowBar);
       evaluator =

@@ -189,7 +189,8 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
                 expected.stream().mapToInt(each -> each.statistics().keyCount()).max().orElse(0)
                     / MIN_SHARD_KEY_COUNT,
                 1,
-                AggregatorContext.MAX_SHARD_COUNT)),
+                AggregatorContext.MAX_SHARD_COUNT),
+            task.getRevisionHeap()),
         recordings,
         StepMemory.createDefault(task::reserveSteps));
   }

@@ -84,9 +84,11 @@ record ChainTail(
     long byteCount = 0;
     for (SegmentRef segment : segments) {
       byteCount += segment.blob().byteCount();
-      if (byteCount <= MAX_DOWNLOAD_BYTE_COUNT) {
-        blobRefs.add(segment.blob());
+      if (byteCount > MAX_DOWNLOAD_BYTE_COUNT
+          || !aggregator.tryReserveDownloads(segment.blob().byteCount())) {
+        break;
       }
+      blobRefs.add(segment.blob());
     }
     List<Segment> prefix = new ArrayList<>();
     for (byte[] content : blobs.readLiveBlobs(blobRefs)) {

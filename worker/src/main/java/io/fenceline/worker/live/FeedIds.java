@@ -24,7 +24,8 @@ final class FeedIds {
     Schedule schedule = plan.getSchedule();
     Set<String> traits = new TreeSet<>();
     plan.getInputs().forEach(input -> traits.add(input.datasetId().toString()));
-    traits.add("bar " + schedule.getBarDuration());
+    // Each group reads the whole feed, so durations within a factor of 2 share one.
+    traits.add("bar " + Long.highestOneBit(schedule.getBarDuration()));
     traits.add("calendar " + schedule.getCalendarVersion());
     traits.add("long " + (plan.getLookbackBars() > SHORT_LOOKBACK / schedule.getBarDuration()));
     if (!isShared) {

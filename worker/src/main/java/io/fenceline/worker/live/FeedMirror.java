@@ -12,6 +12,7 @@ import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedMirror {
   private final FlowDescriptor flow;
-  private final StepBudget budget;
+  private final FeedMemory heap;
+  private final FeedMemory.Holder holder;
   private final WaitHistogram lags;
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
   private final List<PartitionClient> partitions = new ArrayList<>();
@@ -36,6 +38,7 @@ final class FeedMirror {
   /** The time through which each partition has published. */
   private final long[] times;
 
+  private volatile int knownKeyCount;
   private volatile boolean isClosed;
 
   /** {@code flow} is one that has the group's datasets. */
@@ -45,7 +48,8 @@ final class FeedMirror {
       FlowDescriptor flow,
       Peers peers,
       HostServices services) {
-    budget = services.stepBudget();
+    heap = services.heap();
+    holder = heap.openLastingHolder();
     lags = services.lags().mirror();
     this.flow = flow;
     times = new long[partitionCount];
@@ -62,6 +66,7 @@ final class FeedMirror {
 
   void close() {
     isClosed = true;
+    holder.close();
   }
 
   boolean isClosed() {
@@ -116,7 +121,40 @@ final class FeedMirror {
   }
 
   long getLogByteLimit() {
-    return budget.getLogByteLimit();
+    return heap.getLogByteLimit();
+  }
+
+  /**
+   * Reserves the heap for its series and {@code newDemands}, over at least {@code keyCount} keys.
+   */
+  synchronized void reserveMemory(Map<Series, Demand> newDemands, int keyCount) {
+    knownKeyCount = Math.max(knownKeyCount, keyCount);
+    Map<Series, Demand> demands = new HashMap<>(newDemands);
+    mirroredSeries.forEach(
+        (series, mirrored) -> demands.merge(series, mirrored.getDemand(), Demand::merge));
+    long byteCount = FeedSizes.computeMirrorBytes(demands.values(), countKeys());
+    if (newDemands.isEmpty()) {
+      holder.shrinkTo(byteCount);
+    } else {
+      holder.resize(
+          byteCount,
+          /* isNewWork= */ true,
+          "The worker's copy of %d series".formatted(demands.size()));
+    }
+  }
+
+  /** Returns the size of one partition's step of {@code mirrored}, without revisions. */
+  long computeStepBytes(MirroredSeries mirrored) {
+    return FeedSizes.computeStepBytes(
+        mirrored.getDemand().keys(), Math.ceilDiv(countKeys(), times.length));
+  }
+
+  FeedMemory getHeap() {
+    return heap;
+  }
+
+  private int countKeys() {
+    return Math.max(knownKeyCount, keys.getSlotCount());
   }
 
   synchronized long getTime(int partitionIndex) {

@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.engine.bars.live.HeapReserver;
 import io.fenceline.worker.input.InputServices;
 import java.lang.foreign.SegmentAllocator;
 import java.util.concurrent.Executor;
@@ -23,7 +24,7 @@ record HostServices(
     InputServices inputs,
     RecordingCache recordings,
     ViewMemory memory,
-    StepBudget stepBudget,
+    FeedMemory heap,
     LagHistograms lags,
     Executor stepPool,
     Executor loadPool,
@@ -40,7 +41,8 @@ record HostServices(
               "fenceline.live.retentionSeconds",
               AggregatorContext.DEFAULT_REVISION_RETENTION / Times.SECOND);
 
-  AggregatorContext createContext(AggregatorKeys keys, SegmentAllocator allocator, Executor pool) {
+  AggregatorContext createContext(
+      AggregatorKeys keys, SegmentAllocator allocator, Executor pool, HeapReserver revisionHeap) {
     return new AggregatorContext(
         keys,
         inputs.segments(),
@@ -48,6 +50,7 @@ record HostServices(
         AggregatorContext.createTaskRunner(pool),
         AggregatorContext.MAX_SHARD_COUNT,
         REVISION_RETENTION,
-        RecordAggregator.DEFAULT_PART_ROW_COUNT);
+        RecordAggregator.DEFAULT_PART_ROW_COUNT,
+        revisionHeap);
   }
 }

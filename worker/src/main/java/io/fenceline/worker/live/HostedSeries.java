@@ -6,6 +6,7 @@ import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.transport.Payload;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,5 +57,18 @@ final class HostedSeries {
     log.addEntry(
         new StepLog.Entry<>(
             update.getStep(), update.getMinBar(), keys, inputs, payload.getByteCount(), payload));
+  }
+
+  /**
+   * As {@link #addUpdate}, but first pins the log with that step. Returns false if they do not fit
+   * {@code heap}.
+   */
+  boolean tryAddPastStep(
+      BarUpdate update, @Nullable Set<String> keys, InputState inputs, FeedMemory heap) {
+    boolean isPinned = heap.tryPinSteps(Map.of(log, log.getByteCount() + update.getByteCount()));
+    if (isPinned) {
+      addUpdate(update, keys, inputs);
+    }
+    return isPinned;
   }
 }

@@ -29,13 +29,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,9 +62,9 @@ public final class LiveInputs implements AutoCloseable {
   private final Peers peers;
   private final HostServices services;
   private final PartitionService partitions;
-  private final MemoryPool.Reservation reservation;
+
   private final PeriodicTask reserver;
-  private volatile long reservedByteCount;
+
   private final Map<ContentHash, FeedMirror> mirrors = new ConcurrentHashMap<>();
   private final Map<FeedMirror, Integer> streamCounts = new HashMap<>();
 
@@ -85,7 +85,7 @@ public final class LiveInputs implements AutoCloseable {
             inputs,
             new RecordingCache(inputs, peers),
             memory,
-            new StepBudget(pool.getLimit() / 2),
+            new FeedMemory(pool, System::nanoTime),
             new LagHistograms(context.getMetrics()),
             createPool("live-step", threadCount),
             createPool("live-load", threadCount),
@@ -94,9 +94,14 @@ public final class LiveInputs implements AutoCloseable {
     partitions = new PartitionService(context.getRouter(), services, plans);
     context.getMetrics().registerGauge("live_partition_count", partitions::getPartitionCount);
     context.getMetrics().registerGauge("live_record_bytes", memory::getUsedByteCount);
-    context.getMetrics().registerGauge("live_bar_bytes", () -> LongStream.of(measureLogs()).sum());
-    reservation = pool.openReservation(MemoryPool.Use.LIVE, "The live feed");
-    reserver = PeriodicTask.start("live-memory", Duration.ofSeconds(1), this::reserveMemory);
+    context
+        .getMetrics()
+        .registerGauge(
+            "live_bar_bytes", () -> listLogs().stream().mapToLong(StepLog::getByteCount).sum());
+
+    reserver =
+        PeriodicTask.start(
+            "live-memory", Duration.ofSeconds(1), () -> services.heap().updateLogs(listLogs()));
   }
 
   public static long findFrontier(Collection<Manifest> manifests) {
@@ -148,9 +153,17 @@ public final class LiveInputs implements AutoCloseable {
     }
   }
 
-  /** Returns the heap that the feed's steps take, whichever streams this worker runs. */
+  /**
+   * Returns the heap that the feed's aggregators and steps take, whichever streams this worker
+   * runs.
+   */
   public long getReservedByteCount() {
-    return reservedByteCount;
+    return services.heap().getReservedByteCount();
+  }
+
+  /** Returns the part of {@link #getReservedByteCount} that a stream can have instead. */
+  public long getEvictableByteCount() {
+    return services.heap().getEvictableByteCount();
   }
 
   /**
@@ -158,17 +171,26 @@ public final class LiveInputs implements AutoCloseable {
    *
    * @param isShared otherwise it gets aggregators of its own
    * @param readsLookback whether its lookback comes from the partitions too
+   * @param manifests those of its inputs
    */
   public synchronized StepSubscription subscribe(
-      TaskContext task, boolean isShared, boolean readsLookback) {
+      TaskContext task, boolean isShared, boolean readsLookback, List<Manifest> manifests) {
     Plan plan = task.getPlan();
     FlowDescriptor flow = task.getRun().flow();
     ContentHash feedId = FeedIds.computeFeedId(plan, isShared);
     FeedMirror mirror =
-        mirrors.computeIfAbsent(
-            feedId, _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services));
+        Objects.requireNonNullElseGet(
+            mirrors.get(feedId),
+            () -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services));
+    List<Demand> demands = Demand.listDemands(plan);
+    Map<Series, Demand> demandsBySeries = new HashMap<>();
+    for (int index = 0; index < demands.size(); index++) {
+      demandsBySeries.merge(Series.of(plan, index, isShared), demands.get(index), Demand::merge);
+    }
+    mirror.reserveMemory(demandsBySeries, FeedSizes.countKeys(manifests));
+    mirrors.put(feedId, mirror);
     List<Reader> readers = new ArrayList<>();
-    for (Demand demand : Demand.listDemands(plan)) {
+    for (Demand demand : demands) {
       int index = readers.size();
       readers.add(
           mirror.addReader(
@@ -183,7 +205,8 @@ public final class LiveInputs implements AutoCloseable {
       mirror.start();
     }
     Runnable release = () -> unsubscribe(feedId, mirror, readers);
-    return new StepSubscription(task, mirror, readers, () -> AFTER_LINGER_TIME.execute(release));
+    return new StepSubscription(
+        task, mirror, readers, findFrontier(manifests), () -> AFTER_LINGER_TIME.execute(release));
   }
 
   @Override
@@ -196,6 +219,7 @@ public final class LiveInputs implements AutoCloseable {
   private synchronized void unsubscribe(
       ContentHash feedId, FeedMirror mirror, List<Reader> readers) {
     readers.forEach(mirror::removeReader);
+    mirror.reserveMemory(Map.of(), 0);
     streamCounts.merge(mirror, -1, Integer::sum);
     if (streamCounts.remove(mirror, 0)) {
       mirrors.remove(feedId);
@@ -203,24 +227,11 @@ public final class LiveInputs implements AutoCloseable {
     }
   }
 
-  /** Bounds the logs of steps, and keeps research from the heap that they take. */
-  private void reserveMemory() {
-    long[] logByteCounts = measureLogs();
-    services.stepBudget().updateLimit(logByteCounts);
-    long byteCount = LongStream.of(logByteCounts).sum();
-    if (byteCount > reservedByteCount || byteCount < reservedByteCount / 2) {
-      reservedByteCount = byteCount + byteCount / 8;
-      reservation.close();
-      var _ = reservation.requestGrowth(reservedByteCount);
-    }
-  }
-
-  private synchronized long[] measureLogs() {
+  private synchronized List<StepLog<?>> listLogs() {
     return Stream.concat(
             partitions.listLogs().stream(),
             mirrors.values().stream().flatMap(mirror -> mirror.listLogs().stream()))
-        .mapToLong(StepLog::getByteCount)
-        .toArray();
+        .toList();
   }
 
   private static Executor createPool(String name, int threadCount) {

@@ -51,7 +51,7 @@ final class MirroredSeries {
   }
 
   /** What to ask hosts for. {@code first} is the reader whose flow names the series. */
-  record Request(SeriesRequest message, Reader first) {}
+  record Request(SeriesRequest message, Reader first, Demand demand) {}
 
   final Series series;
   private final List<StepLog<BarUpdate>> logs;
@@ -88,6 +88,11 @@ final class MirroredSeries {
 
   synchronized Request getRequest() {
     return requireNonNull(request);
+  }
+
+  /** Returns the merged demand of its readers. */
+  Demand getDemand() {
+    return getRequest().demand;
   }
 
   StepLog<BarUpdate> getLog(int partitionIndex) {
@@ -140,6 +145,6 @@ final class MirroredSeries {
             Demand.roundStepCount(demand.horizon()),
             Demand.roundStepCount(
                 readers.stream().mapToInt(reader -> reader.retainedStepCount).max().orElseThrow()));
-    request = new Request(message, first);
+    request = new Request(message, first, demand);
   }
 }

@@ -221,13 +221,16 @@ final class PartitionClient {
     }
     linksByNode.values().retainAll(kept);
     links = kept;
-    if (kept.stream().map(link -> link.failure).allMatch(PartitionClient::isPermanent)) {
+    if (kept.stream().map(link -> link.failure).allMatch(PartitionClient::failsStreams)) {
       mirror.failAllSeries(requireNonNull(kept.getFirst().failure));
     }
   }
 
-  private static boolean isPermanent(@Nullable FencelineException failure) {
-    return failure != null && !failure.getErrorCode().isRetryable();
+  /** A stream whose hosts all lack memory ends its attempt, so that its run shows the reason. */
+  private static boolean failsStreams(@Nullable FencelineException failure) {
+    return failure != null
+        && (!failure.getErrorCode().isRetryable()
+            || failure.getErrorCode() == ErrorCode.OVERLOADED);
   }
 
   private HostLink startLink(NodeInfo node) {

@@ -43,6 +43,9 @@ final class PartitionHost implements RunningAggregator.Listener {
   /** An aggregator resumes at the previous one's time, unless that is further behind. */
   private static final long MAX_RESUMED_NANOS = Times.MINUTE;
 
+  /** For a further aggregator, the current one stops this long after its successor has started. */
+  private static final long MAX_HANDOVER_NANOS = 5 * Times.SECOND;
+
   private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
   private static final int MAX_BACKOFF_COUNT = 8;
 
@@ -65,7 +68,7 @@ final class PartitionHost implements RunningAggregator.Listener {
   private @Nullable FencelineException repeatedFailure;
 
   /** The cause of the last failure, until another aggregator is loaded. */
-  private @Nullable ErrorCode lastErrorCode;
+  private @Nullable FencelineException lastFailure;
 
   private boolean isClosed;
 
@@ -136,6 +139,20 @@ final class PartitionHost implements RunningAggregator.Listener {
     }
   }
 
+  /**
+   * Throws if the next aggregator was refused its memory. That concerns only the callers whose
+   * series the current one lacks.
+   */
+  synchronized void checkNextAggregator() {
+    if (lastFailure != null && failureCount > 1 && isShortage(lastFailure)) {
+      throw new FencelineException(lastFailure.getErrorCode(), lastFailure.getMessage());
+    }
+  }
+
+  private static boolean isShortage(FencelineException cause) {
+    return cause.getErrorCode() == ErrorCode.OVERLOADED;
+  }
+
   synchronized boolean isClosed() {
     return isClosed;
   }
@@ -183,7 +200,7 @@ final class PartitionHost implements RunningAggregator.Listener {
         hosted.log.trimEntries(
             registry.findRetainedStepCount(hosted),
             hosted.findUnreadStep(),
-            services.stepBudget().getLogByteLimit());
+            services.heap().getLogByteLimit());
       }
     }
     if (!aggregators.isEmpty() && source.equals(aggregators.getLast())) {
@@ -191,6 +208,7 @@ final class PartitionHost implements RunningAggregator.Listener {
       repeatedFailure = null;
       while (newTime >= time && aggregators.size() > 1) {
         aggregators.removeFirst().close();
+        notifyAll();
       }
     }
     time = Math.max(time, newTime);
@@ -218,7 +236,7 @@ final class PartitionHost implements RunningAggregator.Listener {
       removeFailedAggregators();
       if (registry.expireSeries()) {
         close();
-      } else if (needsAggregator()) {
+      } else if (needsAggregator() && tryEndHandover()) {
         long deadlineNanos = System.nanoTime() + getBackoffNanos();
         while (awaitChange(deadlineNanos)) {
           // Changes do not shorten the backoff.
@@ -232,6 +250,14 @@ final class PartitionHost implements RunningAggregator.Listener {
     return null;
   }
 
+  /** Returns whether at most one aggregator runs. Each further one would slow the others down. */
+  private boolean tryEndHandover() {
+    while (aggregators.size() > 1 && System.nanoTime() - lastStartNanos > MAX_HANDOVER_NANOS) {
+      aggregators.removeFirst().close();
+    }
+    return aggregators.size() <= 1;
+  }
+
   private synchronized RecordingLoader createLoader() {
     return new RecordingLoader(services, id, registry.getInputs(), registry.getDemands());
   }
@@ -242,7 +268,7 @@ final class PartitionHost implements RunningAggregator.Listener {
 
   /** An imported dataset can become live again, but a replaced generation never does. */
   private synchronized boolean wasNotLive() {
-    return lastErrorCode == ErrorCode.DATASET_NOT_LIVE;
+    return lastFailure != null && lastFailure.getErrorCode() == ErrorCode.DATASET_NOT_LIVE;
   }
 
   private boolean needsAggregator() {
@@ -269,7 +295,7 @@ final class PartitionHost implements RunningAggregator.Listener {
 
   private synchronized void addAggregator(RunningAggregator aggregator) {
     aggregators.add(aggregator);
-    lastErrorCode = null;
+    lastFailure = null;
     loadingDemands = Map.of();
     newestTime = aggregator.getStartTime();
     lastStartNanos = System.nanoTime();
@@ -294,13 +320,13 @@ final class PartitionHost implements RunningAggregator.Listener {
 
   /** A new aggregator cures most failures, such as a retired segment or too many strings. */
   synchronized void recordFailure(FencelineException cause) {
-    if (!wasNotLive() || cause.getErrorCode() != lastErrorCode) {
+    if (lastFailure == null || !cause.getMessage().equals(lastFailure.getMessage())) {
       LOGGER
           .atInfo()
           .setCause(cause.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
           .log("The aggregator of partition {} failed: {}", id, cause.getMessage());
     }
-    lastErrorCode = cause.getErrorCode();
+    lastFailure = cause;
     registry
         .getInputs()
         .forEach(input -> services.recordings().invalidateManifest(input.datasetId()));
@@ -312,7 +338,7 @@ final class PartitionHost implements RunningAggregator.Listener {
         failSeries(List.copyOf(registry.getDemands().keySet()), cause);
         failureCount = 0;
       }
-    } else if (failureCount > 2) {
+    } else if (failureCount > 2 && (aggregators.isEmpty() || !isShortage(cause))) {
       repeatedFailure = cause;
     }
     notifyAll();

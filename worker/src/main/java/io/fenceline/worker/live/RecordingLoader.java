@@ -4,6 +4,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.live.AggregatorKeys;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.Series;
@@ -78,6 +79,13 @@ record RecordingLoader(
    */
   Map<String, Recording> refreshRecordings(long time) {
     return prepareRecordings(Duration.ofMillis(500), time, Long.MAX_VALUE, false).recordings;
+  }
+
+  /** Returns about how many keys the partition has once it has read {@code loaded}. */
+  int countSlots(Loaded loaded, AggregatorKeys keys) {
+    return Math.max(
+        keys.getSlotCount(),
+        Math.ceilDiv(FeedSizes.countKeys(loaded.manifests()), partition.keys().count()));
   }
 
   void invalidateManifests() {

@@ -55,6 +55,10 @@ final class RunningAggregator {
   private final RecordingLoader loader;
   private final Listener listener;
   private final ViewMemory.Allocator allocator;
+  private final AggregatorKeys keys;
+  private final FeedMemory.Holder heap;
+  private final FeedMemory.Holder revisionHeap;
+  private final FeedMemory.Holder downloadHeap;
   private final LiveAggregator aggregator;
   private final long startTime;
   private final Map<String, Manifest> lastAdvances = new TreeMap<>();
@@ -72,6 +76,7 @@ final class RunningAggregator {
           Thread.ofPlatform().daemon().name("live-aggregator").factory());
   private volatile @Nullable FencelineException failure;
   private volatile long advancedTime;
+  private int reservedSlotCount;
 
   /** Loads it on the calling thread. */
   RunningAggregator(RecordingLoader loader, AggregatorKeys keys, Listener listener) {
@@ -79,22 +84,47 @@ final class RunningAggregator {
     this.listener = listener;
     RecordingLoader.Loaded loaded = loader.loadRecordings(Long.MAX_VALUE);
     loaded.manifests().forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
-    startTime = listener.chooseStartTime(loader.demands(), loaded.getFrontier());
-    advancedTime = startTime;
     HostServices services = loader.services();
+    this.keys = keys;
+    heap = services.heap().openLastingHolder();
+    revisionHeap = services.heap().openWorkHolder();
+    downloadHeap = services.heap().openWorkHolder();
     allocator = services.memory().openAllocator();
     try {
+      reserveSlots(loader.countSlots(loaded, keys), /* isNewWork= */ true);
+      startTime = listener.chooseStartTime(loader.demands(), loaded.getFrontier());
+      advancedTime = startTime;
       aggregator =
           new LiveAggregator(
-              services.createContext(keys, allocator, services.stepPool()),
+              services.createContext(keys, allocator, services.stepPool(), revisionHeap),
               loader.demands(),
               loaded.recordings(),
               startTime,
               new UpdateCollector());
     } catch (RuntimeException | Error e) {
-      allocator.close();
+      releaseMemory();
       throw e;
     }
+  }
+
+  /** Reserves for an eighth more than {@code slotCount}, so that new keys rarely need more. */
+  private void reserveSlots(int slotCount, boolean isNewWork) {
+    reservedSlotCount = slotCount + slotCount / 8;
+    heap.resize(
+        FeedSizes.computeAggregatorBytes(
+            loader.demands(),
+            loader.inputs().size(),
+            reservedSlotCount,
+            loader.partition().keys().count()),
+        isNewWork,
+        "The aggregator of %d series and %d keys".formatted(loader.demands().size(), slotCount));
+  }
+
+  private void releaseMemory() {
+    heap.close();
+    revisionHeap.close();
+    downloadHeap.close();
+    allocator.close();
   }
 
   void start() {
@@ -132,6 +162,11 @@ final class RunningAggregator {
     return Series.findNextAsOfTime(loader.demands().keySet(), time);
   }
 
+  /** Reserves the heap of segments that will be passed to {@link #submitAdvance}. */
+  boolean tryReserveDownloads(long byteCount) {
+    return downloadHeap.tryAddBytes(byteCount);
+  }
+
   /**
    * Queues an advance whose first segments are downloaded. Blocks while the aggregator is behind.
    */
@@ -139,6 +174,11 @@ final class RunningAggregator {
     advancePermits.acquireUninterruptibly();
     thread.execute(() -> {
       runGuarded(() -> applyAdvance(advance, downloads));
+      downloadHeap.tryAddBytes(
+          -advance.segments().stream()
+              .limit(downloads.size())
+              .mapToLong(each -> each.blob().byteCount())
+              .sum());
       advancePermits.release();
     });
   }
@@ -193,6 +233,9 @@ final class RunningAggregator {
 
       listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), inputs);
       updates.clear();
+      if (keys.getSlotCount() > reservedSlotCount) {
+        reserveSlots(keys.getSlotCount(), /* isNewWork= */ false);
+      }
       advancedTime = aggregator.getTime();
       long nextAsOfTime = findNextAsOfTime(aggregator.getTime());
       if (nextAsOfTime > asOfTime || nextAsOfTime - Times.SECOND > aggregator.getTime()) {
@@ -234,7 +277,7 @@ final class RunningAggregator {
     if (!isClosed()) {
       failure = cause;
       listener.onClosed();
-      allocator.close();
+      releaseMemory();
     }
   }
 

@@ -4,23 +4,13 @@ import java.util.stream.LongStream;
 
 /**
  * Divides a worker's memory for steps among its logs. Small logs keep all they need, and the others
- * get equal parts of the rest. Thread-safe.
+ * get equal parts of the rest.
  */
 final class StepBudget {
-  private final long totalByteCount;
-  private volatile long logByteLimit;
+  private StepBudget() {}
 
-  StepBudget(long totalByteCount) {
-    this.totalByteCount = totalByteCount;
-    logByteLimit = totalByteCount;
-  }
-
-  long getLogByteLimit() {
-    return logByteLimit;
-  }
-
-  /** Sets the limit from the present size of every log. Call it often. */
-  void updateLimit(long[] logByteCounts) {
+  /** Returns the limit of one log, from the present size of every log. */
+  static long computeLogByteLimit(long totalByteCount, long[] logByteCounts) {
     long[] sorted = LongStream.of(logByteCounts).sorted().toArray();
     long remainingByteCount = totalByteCount;
     int index = 0;
@@ -29,6 +19,6 @@ final class StepBudget {
         index++) {
       remainingByteCount -= sorted[index];
     }
-    logByteLimit = remainingByteCount / Math.max(1, sorted.length - index);
+    return remainingByteCount / Math.max(1, sorted.length - index);
   }
 }

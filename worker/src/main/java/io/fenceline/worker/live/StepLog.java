@@ -2,7 +2,6 @@ package io.fenceline.worker.live;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.Times;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.protocol.gate.InputState;
 import java.util.List;
@@ -16,12 +15,15 @@ final class StepLog<T> {
   /** Holds 320 bars of 8,000 keys. A longer lookback does not come from a log. */
   static final long MAX_BYTE_COUNT = 48 << 20;
 
-  private static final int MARGIN_STEP_COUNT = 16;
-  private static final int MIN_STEP_COUNT = 4;
-  private static final int MAX_UNREAD_STEP_COUNT = 1 << 16;
+  /** A pin has room for the steps that are added while its older ones are read. */
+  static final int PIN_MARGIN_STEP_COUNT = 8;
 
-  /** Steps that were computed on request may exceed the limit for this long, to be fetched. */
-  private static final long PIN_NANOS = 10 * Times.SECOND;
+  private static final int MARGIN_STEP_COUNT = 16;
+
+  /** The newest steps are kept under any limit. */
+  static final int MIN_STEP_COUNT = 4;
+
+  private static final int MAX_UNREAD_STEP_COUNT = 1 << 16;
 
   /**
    * @param minBar the oldest bar whose revisions it has
@@ -41,7 +43,7 @@ final class StepLog<T> {
 
   private final NavigableMap<Long, Entry<T>> entries = new TreeMap<>();
   private long byteCount;
-  private long pinEndNanos = System.nanoTime();
+  private long pinnedByteCount;
 
   /** Adds an entry, unless one that covers it is present. */
   synchronized void addEntry(Entry<T> entry) {
@@ -63,17 +65,38 @@ final class StepLog<T> {
         .toList();
   }
 
-  synchronized void pinEntries() {
-    pinEndNanos = System.nanoTime() + PIN_NANOS;
+  /** Keeps the newest steps up to {@code newByteCount}. Only {@link FeedMemory} may call it. */
+  synchronized void setPinnedByteCount(long newByteCount) {
+    pinnedByteCount = newByteCount;
+  }
+
+  synchronized long getPinnedByteCount() {
+    return pinnedByteCount;
+  }
+
+  synchronized long getUnpinnedByteCount() {
+    return Math.max(0, byteCount - pinnedByteCount);
+  }
+
+  /** Returns the size of the steps from {@code firstStep} on. */
+  synchronized long countBytesFrom(long firstStep) {
+    return entries.tailMap(firstStep, true).values().stream().mapToLong(Entry::byteCount).sum();
+  }
+
+  /** Drops the oldest steps while those that are not pinned exceed {@code maxByteCount}. */
+  synchronized void trimBytes(long maxByteCount) {
+    while (entries.size() > MIN_STEP_COUNT && getUnpinnedByteCount() > maxByteCount) {
+      byteCount -= entries.pollFirstEntry().getValue().byteCount;
+    }
   }
 
   /**
    * Drops the steps that neither a joining stream nor one at {@code unreadStep} needs, and the
-   * oldest above {@code maxByteCount}.
+   * oldest above {@code maxByteCount}, unless they are pinned.
    */
   synchronized void trimEntries(int horizon, long unreadStep, long maxByteCount) {
-    boolean isPinned = System.nanoTime() - pinEndNanos < 0;
-    while (entries.size() > MIN_STEP_COUNT) {
+    trimBytes(maxByteCount);
+    while (entries.size() > MIN_STEP_COUNT && byteCount > pinnedByteCount) {
       long oldestStep = entries.firstKey();
       long age = entries.lastKey() - oldestStep;
       boolean isNeeded =
@@ -81,8 +104,7 @@ final class StepLog<T> {
                   && age < MAX_UNREAD_STEP_COUNT
                   && byteCount <= 4 * MAX_BYTE_COUNT)
               || (age <= (long) horizon + MARGIN_STEP_COUNT && byteCount <= MAX_BYTE_COUNT);
-      if ((isNeeded && byteCount <= maxByteCount)
-          || (isPinned && byteCount <= 2 * MAX_BYTE_COUNT)) {
+      if (isNeeded) {
         return;
       }
       byteCount -= requireNonNull(entries.remove(oldestStep)).byteCount;

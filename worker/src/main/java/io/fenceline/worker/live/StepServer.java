@@ -6,13 +6,10 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
-import io.fenceline.engine.bars.live.PastSteps;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.protocol.gate.InputState;
 import io.fenceline.transport.Payload;
 import io.fenceline.worker.live.PartitionProtocol.Failure;
 import io.fenceline.worker.live.PartitionProtocol.FetchMode;
@@ -23,31 +20,19 @@ import io.fenceline.worker.live.PartitionProtocol.StepRange;
 import io.fenceline.worker.live.SeriesRegistry.Registration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers one request to a {@link PartitionHost}. */
 record StepServer(PartitionHost host, Interest interest) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StepServer.class);
+
   private static final long POLL_NANOS = 600 * Times.MILLISECOND;
   private static final long FETCH_NANOS = 250 * Times.MILLISECOND;
   private static final long MAX_REPLY_BYTE_COUNT = 8 << 20;
   private static final int MAX_REPLY_STEP_COUNT = 8192;
-
-  /** Past steps start this much earlier, for the streams that join a little behind. */
-  private static final int MARGIN_STEP_COUNT = 12;
-
-  /**
-   * Past steps cover all of a horizon up to this, because other streams are about to ask for it.
-   */
-  private static final int MAX_EXTENDED_HORIZON = 512;
 
   /** Registers the interest, and then calls {@code handler} while it holds the host's monitor. */
   Reply serveRequest(Function<List<Registration>, Reply> handler) {
@@ -130,11 +115,12 @@ record StepServer(PartitionHost host, Interest interest) {
         if (slots.length < mirrorKeys.length) {
           slots = Arrays.stream(mirrorKeys).mapToInt(host.keys::resolveSlot).toArray();
         }
-        registration.hosted().log.pinEntries();
-        registration
+        BarUpdate update = BarUpdate.decode(entry.content().encode(), slots);
+        if (!registration
             .hosted()
-            .addUpdate(
-                BarUpdate.decode(entry.content().encode(), slots), entry.keys(), entry.inputs());
+            .tryAddPastStep(update, entry.keys(), entry.inputs(), host.services.heap())) {
+          return;
+        }
       }
     }
   }
@@ -157,6 +143,9 @@ record StepServer(PartitionHost host, Interest interest) {
       if (isAnswered || !steps.isEmpty() || hosted.failure != null) {
         return createReply(coveredTime, steps, listFailures(List.of(registration)));
       }
+      if (!isCovered) {
+        host.checkNextAggregator();
+      }
       // A loading aggregator continues from its start, so the steps before it need not wait.
       long startTime = host.findLoadingTime(hosted.series, registration.demand());
       if (mode == FetchMode.COMPUTE
@@ -165,7 +154,7 @@ record StepServer(PartitionHost host, Interest interest) {
           return reportComputationFailure(hosted);
         }
         if (computation == null && hosted.pastSteps.isDone()) {
-          computation = startComputation(hosted, range);
+          computation = new PastStepFold(host, hosted, range).start();
         }
       }
       if (!host.awaitChange(deadlineNanos)) {
@@ -178,7 +167,9 @@ record StepServer(PartitionHost host, Interest interest) {
   private Reply reportComputationFailure(HostedSeries hosted) {
     FencelineException cause = FencelineException.from(hosted.pastSteps.exceptionNow());
     hosted.pastSteps = CompletableFuture.completedFuture(true);
-    if (cause.getErrorCode().getCategory() != ErrorCode.Category.USER) {
+    // The caller would repeat a request that fails, but another fold would be refused too.
+    if (cause.getErrorCode().getCategory() != ErrorCode.Category.USER
+        && cause.getErrorCode() != ErrorCode.OVERLOADED) {
       throw cause;
     }
     return createReply(
@@ -205,116 +196,6 @@ record StepServer(PartitionHost host, Interest interest) {
       byteCount += entry.byteCount();
     }
     return steps;
-  }
-
-  /**
-   * Computes the range, and the missing lookbacks of the other series that read the same rows. All
-   * start at the same bar, since loading the rows is most of the cost.
-   */
-  private CompletableFuture<?> startComputation(HostedSeries hosted, StepRange range) {
-    Map<Series, Demand> allDemands = host.registry.mergeRequestedDemands();
-    long windowBar = Math.max(range.firstStep(), range.windowBar());
-    int maxHorizon = Math.max(range.lookback(), MAX_EXTENDED_HORIZON);
-    Map<Series, Demand> demands = new HashMap<>();
-    long firstBar = Long.MAX_VALUE;
-    List<HostedSeries> group = new ArrayList<>();
-    for (List<Series> scan : Series.groupByScan(allDemands)) {
-      for (Series series : scan.contains(hosted.series) ? scan : List.<Series>of()) {
-        HostedSeries member = requireNonNull(host.registry.findSeries(series));
-        Demand demand = requireNonNull(allDemands.get(series));
-        int horizon = demand.horizon() <= maxHorizon ? demand.horizon() : range.lookback();
-        if (member.pastSteps.isDone()
-            && (member.equals(hosted)
-                || !hasLookback(member, demand, windowBar, range.lastStep()))) {
-          // One computation serves all the streams that are waiting, whenever they joined.
-          long unreadStep =
-              Math.max(member.findUnreadStep(), windowBar - horizon - MAX_EXTENDED_HORIZON);
-          firstBar =
-              Math.min(firstBar, Math.min(unreadStep, windowBar - horizon - MARGIN_STEP_COUNT));
-          demands.put(series, new Demand(demand.keys(), 0));
-          group.add(member);
-        }
-      }
-    }
-    LOGGER.info(
-        "Partition {} lacks {} of an aggregate of '{}'",
-        host.id,
-        range,
-        hosted.series.aggregate().input().name());
-    var loader = new RecordingLoader(host.services, host.id, host.registry.getInputs(), demands);
-    var computation = new CompletableFuture<Boolean>();
-    group.forEach(member -> member.pastSteps = computation.exceptionally(_ -> true));
-    hosted.pastSteps = computation;
-    long sharedFirstBar = firstBar;
-    Thread.ofPlatform()
-        .daemon()
-        .name("live-past-steps")
-        .start(() -> computePastSteps(loader, sharedFirstBar, group, computation));
-    return computation;
-  }
-
-  /**
-   * Tells whether a series' log has all that its streams read for {@code windowBar}, or can copy it
-   * from this worker's mirror.
-   */
-  private boolean hasLookback(HostedSeries hosted, Demand demand, long windowBar, long lastStep) {
-    FeedMirror mirror = host.services.mirrorsByFeedId().apply(host.id.feedId());
-    StepLog<BarUpdate> source =
-        mirror == null ? null : mirror.findLog(hosted.series, host.id.keys());
-    long firstStep = windowBar - host.registry.findRetainedStepCount(hosted);
-    return LongStream.rangeClosed(Math.min(firstStep, lastStep), lastStep)
-        .allMatch(step -> {
-          long minBar = Math.max(firstStep, step - demand.horizon());
-          return hosted.log.findEntry(step, minBar, demand.keys()) != null
-              || (source != null && source.findEntry(step, minBar, demand.keys()) != null);
-        });
-  }
-
-  private void computePastSteps(
-      RecordingLoader loader,
-      long firstBar,
-      List<HostedSeries> group,
-      CompletableFuture<Boolean> computation) {
-    HostServices services = host.services;
-    services.loadPermits().acquireUninterruptibly();
-    long startNanos = System.nanoTime();
-    try (var allocator = services.memory().openAllocator()) {
-      RecordingLoader.Loaded loaded =
-          loader.loadRecordings(group.getFirst().series.getBarStart(firstBar));
-      InputState inputs = LiveInputs.describeInputs(loaded.manifests());
-      AggregatorContext context = services.createContext(host.keys, allocator, services.loadPool());
-      long foldStartNanos = System.nanoTime();
-      Map<Series, List<BarUpdate>> updates =
-          PastSteps.computeSteps(
-              context, loader.demands(), _ -> firstBar, loaded.recordings(), loaded.getFrontier());
-      List<Runnable> encodings = new ArrayList<>();
-      for (HostedSeries member : group) {
-        Set<String> keys = requireNonNull(loader.demands().get(member.series)).keys();
-        encodings.add(() -> {
-          for (BarUpdate update : updates.getOrDefault(member.series, List.of())) {
-            member.log.pinEntries();
-            member.addUpdate(update, keys, inputs);
-          }
-        });
-      }
-      context.taskRunner().accept(encodings);
-      LOGGER.info(
-          "Folded {} past steps of {} series of partition {} in {} ms, after {} ms of downloads",
-          group.getFirst().series.findNextStep(loaded.getFrontier()) - firstBar,
-          group.size(),
-          host.id,
-          (System.nanoTime() - foldStartNanos) / Times.MILLISECOND,
-          (foldStartNanos - startNanos) / Times.MILLISECOND);
-      computation.complete(true);
-    } catch (RuntimeException | Error e) {
-      loader.invalidateManifests();
-      computation.completeExceptionally(e);
-    } finally {
-      services.loadPermits().release();
-    }
-    synchronized (host) {
-      host.notifyAll();
-    }
   }
 
   private static Step createStep(int seriesIndex, StepLog.Entry<Payload> entry) {

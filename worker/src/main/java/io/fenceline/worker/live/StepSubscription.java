@@ -13,7 +13,9 @@ import io.fenceline.worker.live.MirroredSeries.Reader;
 import io.fenceline.worker.live.PartitionProtocol.StepRange;
 import io.fenceline.worker.task.TaskContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
@@ -31,15 +33,37 @@ public final class StepSubscription implements AutoCloseable {
     }
   }
 
+  /** The hosts lack some past steps, or they or this worker have no memory for them. */
+  public static final class StepsUnavailableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StepsUnavailableException(String message) {
+      super(message);
+    }
+  }
+
+  private record Fetch(Reader reader, int partitionIndex, StepRange range) {
+    StepLog<BarUpdate> getLog() {
+      return reader.mirrored.getLog(partitionIndex);
+    }
+  }
+
   private static final long MIN_PAST_STEP_AGE = 10 * Times.SECOND;
 
   private final TaskContext task;
   private final FeedMirror mirror;
   private final List<Reader> readers;
+  private final long startFrontier;
   private final Runnable release;
   private volatile boolean isClosed;
 
-  StepSubscription(TaskContext task, FeedMirror mirror, List<Reader> readers, Runnable release) {
+  StepSubscription(
+      TaskContext task,
+      FeedMirror mirror,
+      List<Reader> readers,
+      long startFrontier,
+      Runnable release) {
+    this.startFrontier = startFrontier;
     this.task = task;
     this.mirror = mirror;
     this.readers = readers;
@@ -91,7 +115,7 @@ public final class StepSubscription implements AutoCloseable {
    * Adds {@code step} to {@code source}, as the window that ends with {@code windowBar} reads it.
    *
    * @param mayCompute whether a step that no host has may be computed from the recording. Otherwise
-   *     that fails with {@code OVERLOADED}
+   *     that throws {@link StepsUnavailableException}
    */
   public void addStep(LiveBarSource source, long step, long windowBar, boolean mayCompute) {
     Schedule schedule = task.getPlan().getSchedule();
@@ -117,8 +141,11 @@ public final class StepSubscription implements AutoCloseable {
   public void fetchLookback() {
     awaitTime(Long.MIN_VALUE + 1);
     long windowBar = findNextStep();
-    awaitSteps(windowBar, windowBar - 1);
-    readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
+    try {
+      awaitSteps(windowBar, windowBar - 1);
+    } finally {
+      readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
+    }
   }
 
   /** Waits until the mirror has every step of the window that ends with {@code windowBar}. */
@@ -178,7 +205,7 @@ public final class StepSubscription implements AutoCloseable {
 
   /** Fetches for all series and partitions at once, each from the first step that it reads. */
   private void fetchMissingSteps(long step, long windowBar, boolean mayCompute) {
-    List<CompletableFuture<?>> fetches = new ArrayList<>();
+    List<Fetch> fetches = new ArrayList<>();
     for (Reader reader : readers) {
       Series series = reader.mirrored.series;
       int lookback = reader.demand.horizon();
@@ -186,24 +213,59 @@ public final class StepSubscription implements AutoCloseable {
       long lastStep = Math.max(step, series.findNextStep(mirror.getTime()) - 1);
       var range = new StepRange(firstStep, lastStep, windowBar, lookback);
       for (int index = 0; index < mirror.getPartitions().size(); index++) {
-        int partitionIndex = index;
-        if (firstStep <= range.lastStep()
-            && findEntry(reader, index, firstStep, windowBar) == null) {
-          fetches.add(startRequest(() -> fetchSteps(reader, partitionIndex, range, mayCompute)));
+        if (firstStep <= lastStep && findEntry(reader, index, firstStep, windowBar) == null) {
+          fetches.add(new Fetch(reader, index, range));
         }
       }
     }
-    fetches.forEach(this::awaitRequest);
+    boolean isPinned = tryPinSteps(fetches);
+    if (!isPinned && mayCompute) {
+      throw new StepsUnavailableException("The worker has no memory for the steps from " + step);
+    }
+    try {
+      fetches.stream()
+          .map(fetch -> startRequest(() -> fetchSteps(fetch, isPinned, mayCompute)))
+          .toList()
+          .forEach(this::awaitRequest);
+    } catch (FencelineException e) {
+      mirror.getHeap().unpinSteps(fetches.stream().<StepLog<?>>map(Fetch::getLog).toList());
+      throw e.getErrorCode() == ErrorCode.OVERLOADED
+          ? new StepsUnavailableException(e.getMessage())
+          : e;
+    }
   }
 
-  private boolean fetchSteps(
-      Reader reader, int partitionIndex, StepRange range, boolean mayCompute) {
-    Lock lock = reader.mirrored.getFetchLock(partitionIndex);
+  /** Returns whether the logs can keep the ranges and the unread steps, with their revisions. */
+  private boolean tryPinSteps(List<Fetch> fetches) {
+    Map<StepLog<?>, Long> pins = new HashMap<>();
+    for (Fetch fetch : fetches) {
+      Reader reader = fetch.reader;
+      long firstStep = fetch.range.firstStep();
+      // Until the hosts have loaded, a range has one step, but they fold up to the frontier.
+      long endStep =
+          Math.max(fetch.range.lastStep() + 1, reader.mirrored.series.findNextStep(startFrontier));
+      long stepByteCount = mirror.computeStepBytes(reader.mirrored);
+      long byteCount =
+          Math.max(
+              (endStep - firstStep) * stepByteCount,
+              fetch.getLog().countBytesFrom(Math.min(reader.unreadStep, firstStep)));
+      pins.merge(
+          fetch.getLog(), byteCount + StepLog.PIN_MARGIN_STEP_COUNT * stepByteCount, Math::max);
+    }
+    return mirror.getHeap().tryPinSteps(pins)
+        || pins.values().stream().mapToLong(each -> each).sum() <= mirror.getLogByteLimit();
+  }
+
+  /** Without a pin it fetches one step, which its stream reads at once. */
+  private boolean fetchSteps(Fetch fetch, boolean isPinned, boolean mayCompute) {
+    Reader reader = fetch.reader;
+    StepRange range = fetch.range;
+    Lock lock = reader.mirrored.getFetchLock(fetch.partitionIndex);
     lock.lock();
     try {
       long lastStep = range.firstStep() - 1;
-      while (lastStep < range.lastStep()
-          && findEntry(reader, partitionIndex, lastStep + 1, range.windowBar()) == null) {
+      while (lastStep < (isPinned ? range.lastStep() : range.firstStep())
+          && findEntry(reader, fetch.partitionIndex, lastStep + 1, range.windowBar()) == null) {
         lastStep++;
       }
       if (lastStep >= range.firstStep()) {
@@ -211,8 +273,12 @@ public final class StepSubscription implements AutoCloseable {
             new StepRange(range.firstStep(), lastStep, range.windowBar(), range.lookback());
         mirror
             .getPartitions()
-            .get(partitionIndex)
+            .get(fetch.partitionIndex)
             .fetchSteps(reader.mirrored, missing, mayCompute, () -> isClosed);
+        if (mayCompute && !tryPinSteps(List.of(fetch))) {
+          throw new FencelineException(
+              ErrorCode.OVERLOADED, "The worker has no memory for the revisions of the past steps");
+        }
       }
       return true;
     } finally {

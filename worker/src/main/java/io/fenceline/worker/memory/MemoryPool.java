@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,7 @@ public final class MemoryPool implements AutoCloseable {
   private final Map<Use, Long> byteCountsByUse = new EnumMap<>(Use.class);
   private final List<Request> requests = new ArrayList<>();
 
+  private volatile LongConsumer liveEvictor = _ -> {};
   private boolean isBlocked;
   private long waitNanos;
   private long lastUpdateNanos;
@@ -141,6 +143,19 @@ public final class MemoryPool implements AutoCloseable {
     return new Reservation(use, name);
   }
 
+  /**
+   * Before a stream or urgent work is refused, {@code evictor} gets the bytes that it lacks. It is
+   * called without the pool's monitor.
+   */
+  public void setLiveEvictor(LongConsumer evictor) {
+    liveEvictor = evictor;
+  }
+
+  /** Returns what live work can reserve at once, or with {@code mayWait} once tasks have ended. */
+  public synchronized long getFreeLiveByteCount(boolean mayWait) {
+    return Math.max(0, computeFreeBytes(true, mayWait));
+  }
+
   /** One holder's memory. Only a lasting use may grow more than once. */
   public final class Reservation implements AutoCloseable {
     private final Use use;
@@ -152,8 +167,19 @@ public final class MemoryPool implements AutoCloseable {
       this.name = name;
     }
 
+    public long getByteCount() {
+      synchronized (MemoryPool.this) {
+        return byteCount;
+      }
+    }
+
     public long getAffordableByteCount() {
       return MemoryPool.this.getAffordableByteCount(use);
+    }
+
+    /** Returns an empty reservation for the same use. */
+    public Reservation openSibling(String siblingName) {
+      return new Reservation(use, siblingName);
     }
 
     /** Returns another reservation for the same use, if that is affordable at once. */
@@ -161,7 +187,7 @@ public final class MemoryPool implements AutoCloseable {
       synchronized (MemoryPool.this) {
         var extra = new Reservation(use, name);
         if (extraByteCount <= getAffordableByteCount()
-            && extra.requestGrowth(extraByteCount).state() == Future.State.SUCCESS) {
+            && extra.requestGrowthWithoutEviction(extraByteCount).state() == Future.State.SUCCESS) {
           return Optional.of(extra);
         }
         extra.close();
@@ -180,6 +206,15 @@ public final class MemoryPool implements AutoCloseable {
      * the memory.
      */
     public CompletableFuture<?> requestGrowth(long newByteCount) {
+      long shortage = use == Use.LIVE || use == Use.URGENT ? computeShortage(newByteCount) : 0;
+      if (shortage > 0) {
+        liveEvictor.accept(shortage);
+      }
+      return requestGrowthWithoutEviction(newByteCount);
+    }
+
+    /** As {@link #requestGrowth}, for the evictor's own reservation. */
+    public CompletableFuture<?> requestGrowthWithoutEviction(long newByteCount) {
       synchronized (MemoryPool.this) {
         var request = new Request(this, newByteCount, new CompletableFuture<@Nullable Void>());
         if (newByteCount <= byteCount) {
@@ -211,6 +246,12 @@ public final class MemoryPool implements AutoCloseable {
         requests.removeIf(request -> request.reservation == this);
         resize(0);
         serveRequests();
+      }
+    }
+
+    private long computeShortage(long newByteCount) {
+      synchronized (MemoryPool.this) {
+        return newByteCount - byteCount - Math.max(0, computeFreeBytes(use == Use.LIVE, true));
       }
     }
 

@@ -20,6 +20,7 @@ final class LeasedAttempt implements TaskAttempt {
   private final AttemptLease lease;
   private final OutputCommitter committer;
   private final TimeSource timeSource;
+  private final StreamSizes streamSizes;
   private final IntPredicate hasFeatureLevel;
   private final AtomicBoolean isRecovering;
   private final AtomicBoolean hasReportedLateInput = new AtomicBoolean();
@@ -28,6 +29,7 @@ final class LeasedAttempt implements TaskAttempt {
     this.assignment = assignment;
     this.lease = lease;
     timeSource = services.timeSource();
+    streamSizes = services.streamSizes();
     hasFeatureLevel = services.hasFeatureLevel();
     committer = new OutputCommitter(assignment, lease, services);
     if (assignment.run().mode() == RunMode.LIVE) {
@@ -106,6 +108,11 @@ final class LeasedAttempt implements TaskAttempt {
   @Override
   public void recordMemoryRequest(CompletableFuture<?> grant) {
     lease.recordMemoryRequest(grant);
+  }
+
+  @Override
+  public void recordStreamMemory(long byteCount) {
+    streamSizes.recordSize(assignment.run(), lease, byteCount);
   }
 
   @Override

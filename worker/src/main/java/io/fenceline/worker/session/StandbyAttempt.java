@@ -45,6 +45,7 @@ final class StandbyAttempt implements TaskAttempt {
   private volatile @Nullable TaskAttempt leasedAttempt;
   private volatile boolean isCaughtUp;
   private volatile long nextAsOfTime;
+  private long streamByteCount;
 
   StandbyAttempt(Assignment assignment) {
     this.assignment = assignment;
@@ -62,6 +63,7 @@ final class StandbyAttempt implements TaskAttempt {
         return false;
       }
       leasedAttempt = attempt;
+      attempt.recordStreamMemory(streamByteCount);
     }
     leaseStart.complete(attempt.getAssignment().windows().start());
     attempt.onRevoked(this::stop);
@@ -140,6 +142,12 @@ final class StandbyAttempt implements TaskAttempt {
   @Override
   public void addProgress(long workUnitCount) {
     findLeasedAttempt().ifPresent(attempt -> attempt.addProgress(workUnitCount));
+  }
+
+  @Override
+  public synchronized void recordStreamMemory(long byteCount) {
+    streamByteCount = byteCount;
+    findLeasedAttempt().ifPresent(attempt -> attempt.recordStreamMemory(byteCount));
   }
 
   @Override

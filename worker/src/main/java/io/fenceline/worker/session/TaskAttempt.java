@@ -89,6 +89,9 @@ public interface TaskAttempt {
   /** Until {@code grant} completes, the scheduler may copy the task to a worker with memory. */
   default void recordMemoryRequest(CompletableFuture<?> grant) {}
 
+  /** Tells the scheduler the memory that a stream has asked its worker for. */
+  default void recordStreamMemory(long byteCount) {}
+
   /** Returns whether the lease is known to have ended, so that further work is wasted. */
   boolean isRevoked();
 

@@ -9,10 +9,12 @@ import io.fenceline.core.Futures;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.GateQuery.GetRun;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.SchedulerRequest;
 import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.protocol.gate.SchedulerRequest.Directives;
+import io.fenceline.protocol.gate.SchedulerRequest.LiveMemory;
 import io.fenceline.protocol.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.protocol.gate.SchedulerRequest.ReportProgress;
 import io.fenceline.protocol.gate.TaskKind;
@@ -42,11 +44,19 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class WorkerSession implements AutoCloseable {
+  /** Adds the worker's pool to the sizes of its streams. */
+  @FunctionalInterface
+  public interface LiveMemoryReporter {
+    /** Returns null if the scheduler must rely on the capacity and the estimates. */
+    @Nullable LiveMemory describeMemory(Map<RunId, Long> streamBytes);
+  }
+
   private static final int REMEMBERED_LEASE_COUNT = 4_096;
   private static final Duration POLL_RETRY_INTERVAL = Duration.ofMillis(200);
 
   private final NodeContext context;
   private final Supplier<WorkerCapacity> capacity;
+  private final LiveMemoryReporter liveMemory;
   private final Consumer<TaskAttempt> executor;
   private final SessionServices services;
   private final LeaseKeeper leaseKeeper;
@@ -71,7 +81,11 @@ public final class WorkerSession implements AutoCloseable {
   private final RevertBarrier revertBarrier;
 
   private WorkerSession(
-      NodeContext context, Supplier<WorkerCapacity> capacity, Consumer<TaskAttempt> executor) {
+      NodeContext context,
+      Supplier<WorkerCapacity> capacity,
+      LiveMemoryReporter liveMemory,
+      Consumer<TaskAttempt> executor) {
+    this.liveMemory = liveMemory;
     this.context = context;
     this.capacity = capacity;
     this.executor = executor;
@@ -96,8 +110,11 @@ public final class WorkerSession implements AutoCloseable {
    *     revoked attempt's slot can be assigned again before that attempt has stopped
    */
   public static WorkerSession start(
-      NodeContext context, Supplier<WorkerCapacity> capacity, Consumer<TaskAttempt> executor) {
-    var session = new WorkerSession(context, capacity, executor);
+      NodeContext context,
+      Supplier<WorkerCapacity> capacity,
+      LiveMemoryReporter liveMemory,
+      Consumer<TaskAttempt> executor) {
+    var session = new WorkerSession(context, capacity, liveMemory, executor);
     context.getGroupClient().setIdleCheck(session::isIdleSpare);
     session.loops.add(
         PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
@@ -184,9 +201,14 @@ public final class WorkerSession implements AutoCloseable {
               context.isDraining(),
               receivedLeases,
               standbys.listRunIds(),
-              isSpare);
+              isSpare,
+              describeLiveMemory());
       directives = context.getGroupClient().call(poll);
     }
+  }
+
+  private @Nullable LiveMemory describeLiveMemory() {
+    return liveMemory.describeMemory(services.streamSizes().listSizes());
   }
 
   private void startAttempt(Assignment assignment) {
@@ -241,7 +263,9 @@ public final class WorkerSession implements AutoCloseable {
       List<AttemptProgress> progress =
           slotAttempts.stream().map(AttemptLease::getProgress).toList();
       if (!attempts.isEmpty() || !standbys.listRunIds().isEmpty()) {
-        var report = new ReportProgress(context.getNodeId(), progress, standbys.listReadyRunIds());
+        var report =
+            new ReportProgress(
+                context.getNodeId(), progress, standbys.listReadyRunIds(), describeLiveMemory());
         long startNanos = System.nanoTime();
         intervalNanos = context.getGroupClient().call(report).nanos();
         Futures.sleep(Duration.ofNanos(startNanos + intervalNanos - System.nanoTime()));

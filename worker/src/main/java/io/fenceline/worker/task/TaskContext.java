@@ -5,6 +5,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
+import io.fenceline.engine.bars.live.HeapReserver;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunSpec;
@@ -30,6 +31,7 @@ public final class TaskContext {
   private final TaskOutput output;
   private final long firstWindow;
   private final MemoryPool.Reservation reservation;
+  private final RevisionHeap revisionHeap;
   private final Thread thread = Thread.currentThread();
 
   private long awaitedWindow = Long.MIN_VALUE;
@@ -40,6 +42,7 @@ public final class TaskContext {
 
   public TaskContext(TaskAttempt attempt, TaskFlow flow, MemoryPool.Reservation reservation) {
     this.reservation = reservation;
+    revisionHeap = new RevisionHeap(reservation.openSibling("Folding the revised cells"));
     this.attempt = attempt;
     this.flow = flow;
     output = new TaskOutput(attempt, flow, new CheckpointWriter(attempt, flow::getPlan, states));
@@ -204,7 +207,15 @@ public final class TaskContext {
       awaitReservation();
     } else if (growth < 0) {
       reservation.shrinkTo(stateByteCount + stepByteCount);
+      recordStreamMemory();
     }
+  }
+
+  /**
+   * Returns the reserver of its own aggregator's revisions, which {@link #releaseState} empties.
+   */
+  public HeapReserver getRevisionHeap() {
+    return revisionHeap;
   }
 
   /** Returns the most that it should reserve for further threads. */
@@ -217,8 +228,15 @@ public final class TaskContext {
     return reservation.tryReserveMore(byteCount);
   }
 
+  private void recordStreamMemory() {
+    if (getRun().isStream()) {
+      attempt.recordStreamMemory(stateByteCount + stepByteCount);
+    }
+  }
+
   private void awaitReservation() {
     try (var _ = Trace.enterPhase(Phase.MEMORY)) {
+      recordStreamMemory();
       CompletableFuture<?> grant = reservation.requestGrowth(stateByteCount + stepByteCount);
       attempt.recordMemoryRequest(grant);
       awaitWork(grant, () -> System.nanoTime() / Times.MILLISECOND);
@@ -227,6 +245,7 @@ public final class TaskContext {
 
   public void releaseState() {
     reservation.close();
+    revisionHeap.releaseMemory();
     stateByteCount = 0;
     stepByteCount = 0;
     reservedKeyCount = -1;

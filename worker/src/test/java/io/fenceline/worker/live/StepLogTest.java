@@ -67,11 +67,7 @@ class StepLogTest {
 
   @Test
   void dividesTheBudgetEquallyAmongTheLogsThatExceedTheirPart() {
-    var budget = new StepBudget(100);
-
-    budget.updateLimit(new long[] {70, 10, 500, 20});
-
-    assertThat(budget.getLogByteLimit()).isEqualTo(35);
+    assertThat(StepBudget.computeLogByteLimit(100, new long[] {70, 10, 500, 20})).isEqualTo(35);
   }
 
   private void addSteps(int stepCount, int byteCount) {

@@ -22,6 +22,7 @@ final class BarBlockBuilder implements CellSink {
   private final @Nullable StringDictionary sourceStrings;
   private final StringDictionary usedStrings = new StringDictionary();
   private final RowEncoder rows;
+  private final ScanRevisions revisionCounter;
 
   /** By partition. */
   private final List<RevisionEncoder> revisions;
@@ -37,7 +38,9 @@ final class BarBlockBuilder implements CellSink {
       Node.Aggregate aggregate,
       BarRange range,
       KeyPartitions partitions,
-      StringDictionary strings) {
+      StringDictionary strings,
+      ScanRevisions revisionCounter) {
+    this.revisionCounter = revisionCounter;
     this.range = range;
     this.partitions = partitions;
     revisions =
@@ -80,6 +83,9 @@ final class BarBlockBuilder implements CellSink {
 
   @Override
   public void addRevision(int slot, int bar, int step, double value) {
+    if (!revisionCounter.tryAddRevision()) {
+      return;
+    }
     int index = partitions.partitionIndexes[slot];
     int keyIndex = partitions.positions[slot] - partitions.starts[index];
     revisions.get(index).addRevision(keyIndex, bar, step, encodeValue(value));

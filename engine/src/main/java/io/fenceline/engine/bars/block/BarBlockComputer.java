@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 
 /** Computes blocks from segments. It is a pure function, and uses only the calling thread. */
 public final class BarBlockComputer {
@@ -33,7 +32,7 @@ public final class BarBlockComputer {
 
   /** Also passes an estimate of the blocks' size to {@code reserver}, before it allocates them. */
   public static List<BarBlock> computeBlocks(
-      BarBlockGroup group, SegmentLoader loader, LongConsumer reserver) {
+      BarBlockGroup group, SegmentLoader loader, ScanReserver reserver) {
     return computeBlocks(group, loader, Map.of(), reserver);
   }
 
@@ -47,7 +46,7 @@ public final class BarBlockComputer {
       BarBlockGroup group,
       SegmentLoader loader,
       Map<String, KeyCutoffs> cutoffs,
-      LongConsumer reserver) {
+      ScanReserver reserver) {
     return computeBlocks(group, loader, cutoffs, reserver, group::isPartitioned);
   }
 
@@ -55,7 +54,7 @@ public final class BarBlockComputer {
       BarBlockGroup group,
       SegmentLoader loader,
       Map<String, KeyCutoffs> cutoffs,
-      LongConsumer reserver,
+      ScanReserver reserver,
       IntPredicate partitionsKeyCount) {
     BarRange range = group.createRange();
 
@@ -64,14 +63,40 @@ public final class BarBlockComputer {
         new KeyFilter(group.aggregates().getFirst().input(), group.extent().bucket())
             .computeUnion(
                 segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
-    reserver.accept(
+    long byteCount =
         BarBlockPlanner.estimateByteCount(group, union.keys())
-            + LongStrings.estimateScanByteCount(group, loader));
+            + LongStrings.estimateScanByteCount(group, loader);
+    boolean isPartitioned = partitionsKeyCount.test(union.keys().size());
+    reserver.reserveBytes(byteCount);
+    var revisions = new ScanRevisions(reserver, BarBlockPlanner.estimateRevisionCount(group));
+    List<BarBlock> blocks = foldBlocks(group, segments, union, cutoffs, isPartitioned, revisions);
+    if (revisions.isComplete()) {
+      return blocks;
+    }
+    // A scan must not wait for memory while it holds some, so it has only counted the rest.
+    reserver.reserveBytes(byteCount + revisions.getCount() * ScanRevisions.REVISION_BYTE_COUNT);
+    return foldBlocks(
+        group,
+        segments,
+        union,
+        cutoffs,
+        isPartitioned,
+        new ScanRevisions(reserver, revisions.getCount()));
+  }
+
+  /** Returns no blocks if {@code revisions} is incomplete afterwards. */
+  private static List<BarBlock> foldBlocks(
+      BarBlockGroup group,
+      Map<String, List<Segment>> segments,
+      KeyUnion union,
+      Map<String, KeyCutoffs> cutoffs,
+      boolean isPartitioned,
+      ScanRevisions revisions) {
+    BarRange range = group.createRange();
     var indexedRange = new IndexedRange(range);
     Map<String, List<SegmentCursor>> cursors =
         createCursors(segments, union.slots().iterator(), indexedRange);
     var strings = new StringDictionary();
-    boolean isPartitioned = partitionsKeyCount.test(union.keys().size());
     Map<Integer, KeyPartitions> partitionsByCount = new HashMap<>();
     List<BarBlockBuilder> builders =
         group.aggregates().stream()
@@ -84,7 +109,7 @@ public final class BarBlockComputer {
               KeyPartitions partitions =
                   partitionsByCount.computeIfAbsent(
                       count, _ -> new KeyPartitions(union.keys(), count));
-              return new BarBlockBuilder(aggregate, range, partitions, strings);
+              return new BarBlockBuilder(aggregate, range, partitions, strings, revisions);
             })
             .toList();
     var aggregator =
@@ -103,7 +128,9 @@ public final class BarBlockComputer {
                     cutoffs.get(input.name())));
     aggregator.foldKeys(
         findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
-    return builders.stream().map(BarBlockBuilder::build).toList();
+    return revisions.isComplete()
+        ? builders.stream().map(BarBlockBuilder::build).toList()
+        : List.of();
   }
 
   private static Map<String, List<Segment>> loadSegments(

@@ -264,6 +264,18 @@ public final class BarBlockPlanner {
         .sum();
   }
 
+  /** Returns the revisions that {@link #estimateByteCount} allows for. */
+  static long estimateRevisionCount(BarBlockGroup group) {
+    double rowCount =
+        estimateRowCount(group.createRange(), group.extent().segments())
+            / group.extent().bucket().count();
+    return (long)
+        (group.aggregates().size()
+            * rowCount
+            * REVISION_BYTES_PER_ROW
+            / ScanRevisions.REVISION_BYTE_COUNT);
+  }
+
   private static double estimateBlockBytes(
       int keyCount, BarRange range, double rowCount, boolean hasAges) {
     double cellCount = (double) keyCount * range.getBarCount();

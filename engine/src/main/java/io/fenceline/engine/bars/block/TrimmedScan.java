@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 
 /**
  * Computes the blocks of segments that cannot all be held at once. It reads them one by one, and of
@@ -45,7 +44,7 @@ public final class TrimmedScan {
    * @param maxByteCount the most native memory for the rows that it keeps
    */
   public static List<BarBlock> computeBlocks(
-      BarBlockGroup group, SegmentLoader loader, long maxByteCount, LongConsumer reserver) {
+      BarBlockGroup group, SegmentLoader loader, long maxByteCount, ScanReserver reserver) {
     long keyRowCount = INITIAL_KEY_ROW_COUNT;
     while (true) {
       try (Arena arena = Arena.ofConfined()) {
@@ -56,7 +55,7 @@ public final class TrimmedScan {
     }
   }
 
-  private List<BarBlock> scanGroup(BarBlockGroup group, long keyRowCount, LongConsumer reserver) {
+  private List<BarBlock> scanGroup(BarBlockGroup group, long keyRowCount, ScanReserver reserver) {
     BarBlockGroup.Extent extent = group.extent();
     long startTime = group.createRange().getStartTime(0);
     Map<String, KeyCutoffs> cutoffsByName = new HashMap<>();

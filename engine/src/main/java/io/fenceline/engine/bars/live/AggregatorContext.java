@@ -22,6 +22,7 @@ import java.util.function.Consumer;
  * @param revisionRetention how long records stay in memory after their bar's as-of time, in
  *     nanoseconds. A later revision is folded from segments
  * @param partRowCount the fewest rows of a part of a large cell
+ * @param revisionHeap reserves the revised cells of the steps that are being computed
  */
 public record AggregatorContext(
     AggregatorKeys keys,
@@ -30,7 +31,8 @@ public record AggregatorContext(
     Consumer<List<Runnable>> taskRunner,
     int shardCount,
     long revisionRetention,
-    int partRowCount) {
+    int partRowCount,
+    HeapReserver revisionHeap) {
   /** Chosen by measurement: journal/live-partitions.md. */
   public static final long DEFAULT_REVISION_RETENTION = 10 * Times.SECOND;
 
@@ -41,12 +43,16 @@ public record AggregatorContext(
   /** Returns a context for all keys that uses only the calling thread. */
   public static AggregatorContext forCallingThread(
       SegmentLoader loader, SegmentAllocator allocator) {
-    return forAllKeys(loader, allocator, Runnable::run, 1);
+    return forAllKeys(loader, allocator, Runnable::run, 1, HeapReserver.UNLIMITED);
   }
 
   /** Returns a context for all keys that runs its scans and its lookback on {@code executor}. */
   public static AggregatorContext forAllKeys(
-      SegmentLoader loader, SegmentAllocator allocator, Executor executor, int shardCount) {
+      SegmentLoader loader,
+      SegmentAllocator allocator,
+      Executor executor,
+      int shardCount,
+      HeapReserver revisionHeap) {
     return new AggregatorContext(
         new AggregatorKeys(KeyPartition.ALL),
         loader,
@@ -54,7 +60,8 @@ public record AggregatorContext(
         createTaskRunner(executor),
         shardCount,
         DEFAULT_REVISION_RETENTION,
-        RecordAggregator.DEFAULT_PART_ROW_COUNT);
+        RecordAggregator.DEFAULT_PART_ROW_COUNT,
+        revisionHeap);
   }
 
   /** The first task runs on the calling thread. Even after a failure the runner waits for all. */

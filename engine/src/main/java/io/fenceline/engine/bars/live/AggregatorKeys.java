@@ -41,7 +41,7 @@ public final class AggregatorKeys {
     return getSlot(allKeys.intern(key));
   }
 
-  synchronized int getSlotCount() {
+  public synchronized int getSlotCount() {
     return keys.size();
   }
 

@@ -55,15 +55,33 @@ public final class BarUpdate {
     for (int index = 0; index < slots.size(); index++) {
       cells.values[cells.slots.getRank(slots.getInt(index))] = buffer.getDouble();
     }
-    var revisions = new BarUpdateBuilder(step, minBar);
-    slots = readSlots(buffer, slotMap);
+    Revisions revisions = readRevisions(buffer, readSlots(buffer, slotMap));
+    String[] strings = new StringTable(MemorySegment.ofBuffer(buffer)).toArray();
+    return new BarUpdate(step, minBar, cells, revisions, strings);
+  }
+
+  /** Counts the revisions first, so that a large step needs no memory beside its own. */
+  private static Revisions readRevisions(ByteBuffer buffer, IntArrayList slots) {
+    SlotBitmap bitmap = SlotBitmap.of(slots);
+    int[] starts = new int[slots.size() + 1];
+    for (int index = 0, position = buffer.position(); index < slots.size(); index++) {
+      int count = buffer.getInt(position);
+      starts[bitmap.getRank(slots.getInt(index)) + 1] = count;
+      position += Integer.BYTES + count * (Integer.BYTES + Double.BYTES);
+    }
+    for (int rank = 1; rank < starts.length; rank++) {
+      starts[rank] += starts[rank - 1];
+    }
+    int totalCount = starts[slots.size()];
+    var revisions = new Revisions(bitmap, starts, new int[totalCount], new double[totalCount]);
     for (int index = 0; index < slots.size(); index++) {
-      for (int count = buffer.getInt(); count > 0; count--) {
-        revisions.addRevision(step - buffer.getInt(), slots.getInt(index), buffer.getDouble());
+      int start = starts[bitmap.getRank(slots.getInt(index))];
+      for (int position = start, end = start + buffer.getInt(); position < end; position++) {
+        revisions.ages[position] = buffer.getInt();
+        revisions.values[position] = buffer.getDouble();
       }
     }
-    String[] strings = new StringTable(MemorySegment.ofBuffer(buffer)).toArray();
-    return new BarUpdate(step, minBar, cells, revisions.sortRevisions(), strings);
+    return revisions;
   }
 
   /** Returns the step of an encoded update. */

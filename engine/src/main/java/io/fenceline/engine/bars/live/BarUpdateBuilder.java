@@ -9,7 +9,8 @@ import java.util.function.DoubleUnaryOperator;
 /** Collects the cells of a {@link BarUpdate}, in any order of their slots. Not thread-safe. */
 final class BarUpdateBuilder {
   private long step;
-  private final long minBar;
+  private long minBar;
+  private boolean hasDroppedRevisions;
   private final IntArrayList slots = new IntArrayList();
   private final DoubleArrayList values = new DoubleArrayList();
   private final IntArrayList revisedSlots = new IntArrayList();
@@ -30,6 +31,17 @@ final class BarUpdateBuilder {
     step = newStep;
     slots.clear();
     values.clear();
+    clearRevisions();
+  }
+
+  /** Makes it a step without revisions, which says so by its {@link BarUpdate#getMinBar}. */
+  void dropRevisions() {
+    hasDroppedRevisions = true;
+    minBar = step;
+    clearRevisions();
+  }
+
+  private void clearRevisions() {
     revisedSlots.clear();
     revisedValues.clear();
     revisionAges.clear();
@@ -63,6 +75,9 @@ final class BarUpdateBuilder {
     revisedSlots.addAll(other.revisedSlots);
     revisedValues.addAll(other.revisedValues);
     revisionAges.addAll(other.revisionAges);
+    if (hasDroppedRevisions || other.hasDroppedRevisions) {
+      dropRevisions();
+    }
   }
 
   /** Returns an update that does not depend on {@code dictionary}. Call it once a step. */
@@ -87,7 +102,7 @@ final class BarUpdateBuilder {
     return new BarUpdate(step, minBar, cells, sortRevisions(), strings);
   }
 
-  BarUpdate.Revisions sortRevisions() {
+  private BarUpdate.Revisions sortRevisions() {
     SlotBitmap bitmap = SlotBitmap.of(revisedSlots);
     int count = revisedSlots.size();
     int[] starts = new int[bitmap.getCount() + 1];

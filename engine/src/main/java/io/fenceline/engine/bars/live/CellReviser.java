@@ -27,7 +27,11 @@ final class CellReviser {
   /** A revised cell in a hash table that grows, and its copies while its step is built. */
   private static final int REVISION_BYTE_COUNT = 96;
 
+  /** A hash table that has grown beyond this is freed after its step. */
+  private static final int RETAINED_REVISION_COUNT = 2048;
+
   private final long maxRevisionCount;
+  private final RevisionReservation reservation;
   private final Schedule schedule;
 
   private final RecordAggregator aggregator;
@@ -46,6 +50,9 @@ final class CellReviser {
   private final long[] lastChangedTimes;
 
   private int changeCount;
+
+  /** Whether the next step's revisions were refused their memory, and are no longer computed. */
+  private boolean isOverflowed;
 
   /**
    * For each aggregate, the newest value of the cells revised since the last step, by {@link
@@ -67,6 +74,7 @@ final class CellReviser {
   /** The {@code shardCount} revisers of a group share one limit. */
   CellReviser(List<Series> group, AggregatorViews views, int shardCount) {
     maxRevisionCount = MemoryUse.REVISED_CELLS.getLimit() / REVISION_BYTE_COUNT / shardCount;
+    reservation = new RevisionReservation(views.context().revisionHeap(), REVISION_BYTE_COUNT);
     schedule = group.getFirst().schedule();
     datasetNames = group.getFirst().findReaches().keySet().stream().map(Input::name).toList();
     reaches =
@@ -124,16 +132,25 @@ final class CellReviser {
     // Ascending slots read the segments' key indexes and rows in order.
     int[] slots = changedTimesBySlot.keySet().toIntArray();
     Arrays.sort(slots);
-    for (int slot : slots) {
-      reviseKey(slot, changedTimesBySlot.get(slot));
-      checkRevisionCount();
+    for (int index = 0; index < slots.length && !isOverflowed; index++) {
+      reviseKey(slots[index], changedTimesBySlot.get(slots[index]));
+      isOverflowed = !tryReserveRevisions();
+    }
+    if (isOverflowed) {
+      // The parts lack the changes that were skipped.
+      partCache.discardBefore(Long.MAX_VALUE);
+      revisions.forEach(CellReviser::clearCells);
+      reservation.close();
     }
 
     changedTimesBySlot.clear();
     changeCount = 0;
   }
 
-  /** Adds the revisions since the last call to the update of each aggregate. */
+  /**
+   * Adds the revisions since the last call to the update of each aggregate. Their memory stays
+   * reserved until {@link #releaseMemory}.
+   */
   void moveRevisionsTo(List<BarUpdateBuilder> updates) {
     for (int index = 0; index < updates.size(); index++) {
       for (Long2DoubleMap.Entry entry : Long2DoubleMaps.fastIterable(revisions.get(index))) {
@@ -142,11 +159,24 @@ final class CellReviser {
             .get(index)
             .addRevision(firstBar + (cell >>> Integer.SIZE), (int) cell, entry.getDoubleValue());
       }
-      revisions.get(index).clear();
+      clearCells(revisions.get(index));
+    }
+    if (isOverflowed) {
+      updates.forEach(BarUpdateBuilder::dropRevisions);
+      isOverflowed = false;
     }
   }
 
-  private void checkRevisionCount() {
+  void releaseMemory() {
+    reservation.close();
+  }
+
+  private static void clearCells(Long2DoubleOpenHashMap cells) {
+    cells.clear();
+    cells.trim(RETAINED_REVISION_COUNT);
+  }
+
+  private boolean tryReserveRevisions() {
     long revisionCount = 0;
     for (Long2DoubleOpenHashMap cells : revisions) {
       revisionCount += cells.size();
@@ -157,6 +187,7 @@ final class CellReviser {
           "The records that became known during one bar revise at least %d cells of the lookback, but the worker's heap allows %d. Shorten the lookback or max_age, use a batch run or raise --worker-heap"
               .formatted(revisionCount, maxRevisionCount));
     }
+    return reservation.tryResize(revisionCount);
   }
 
   private long packCell(int slot, long bar) {

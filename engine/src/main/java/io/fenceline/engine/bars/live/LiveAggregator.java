@@ -34,7 +34,11 @@ public final class LiveAggregator {
   /** Fewer keys and new rows than this many parts are folded faster than other threads wake up. */
   private static final int MIN_PARALLEL_PART_COUNT = 8;
 
-  /** Receives the steps of each series in order, on the thread that advances. */
+  /**
+   * Receives the steps of each series in order, on the thread that advances. A step whose revisions
+   * the context's {@link HeapReserver} has refused has none, and its {@link BarUpdate#getMinBar} is
+   * the step itself.
+   */
   @FunctionalInterface
   public interface Listener {
     void addUpdate(Series series, BarUpdate update);
@@ -202,6 +206,7 @@ public final class LiveAggregator {
     }
     merged.forEach((series, update) ->
         listener.addUpdate(series, update.buildUpdate(series, views.strings())));
+    updates.keySet().forEach(LiveScan::releaseRevisions);
   }
 
   private static void runScan(
@@ -219,6 +224,7 @@ public final class LiveAggregator {
   private void stopScans(List<Series> group, FencelineException cause) {
     for (LiveScan scan : scans.stream().filter(each -> each.getGroup().equals(group)).toList()) {
       scans.remove(scan);
+      scan.releaseRevisions();
       views.datasets().values().forEach(dataset -> dataset.removeScan(scan));
     }
     listener.failSeries(group, cause);

@@ -187,6 +187,11 @@ final class LiveScan {
     return updates;
   }
 
+  /** Call it once the updates of {@link #computeStep} have been passed on. */
+  void releaseRevisions() {
+    reviser.releaseMemory();
+  }
+
   private boolean isNewBarDue(long time) {
     Schedule schedule = first.schedule();
     long lead =

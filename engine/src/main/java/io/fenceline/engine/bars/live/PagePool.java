@@ -37,6 +37,9 @@ final class PagePool {
   private static final int SLAB_SHIFT = 12;
   private static final int PAGES_PER_SLAB = 1 << SLAB_SHIFT;
 
+  /** The first slab grows by this factor up to the full size, so few rows take little memory. */
+  private static final int GROWTH_FACTOR = 8;
+
   private final SegmentAllocator allocator;
   private final int fieldCount;
   private final IntArrayList freePages = new IntArrayList();
@@ -45,6 +48,7 @@ final class PagePool {
   private final long[] removedFields;
 
   private MemorySegment[] slabs = {};
+  private int pageCount;
   private byte[] rowCounts = {};
   private int[] previousPages = {};
 
@@ -65,7 +69,7 @@ final class PagePool {
   /** Returns an empty page whose rows will follow those of {@code previousPage}. */
   int allocatePage(int previousPage) {
     if (freePages.isEmpty()) {
-      addSlab();
+      addPages();
     }
     int page = freePages.popInt();
     previousPages[page] = previousPage;
@@ -95,7 +99,7 @@ final class PagePool {
   }
 
   int getUsedPageCount() {
-    return slabs.length * PAGES_PER_SLAB - freePages.size();
+    return pageCount - freePages.size();
   }
 
   long getUsedByteCount() {
@@ -196,16 +200,22 @@ final class PagePool {
         getSlab(page), JAVA_LONG_UNALIGNED, rowOffset, target, offset, rowCount * fieldCount);
   }
 
-  private void addSlab() {
-    MemorySegment slab = allocator.allocate(8L * PAGES_PER_SLAB * ROWS_PER_PAGE * fieldCount, 8);
-    slabs = Arrays.copyOf(slabs, slabs.length + 1);
-    slabs[slabs.length - 1] = slab;
-    int pageCount = slabs.length * PAGES_PER_SLAB;
+  private void addPages() {
+    int slabPageCount = Math.clamp((long) GROWTH_FACTOR * pageCount, GROWTH_FACTOR, PAGES_PER_SLAB);
+    MemorySegment slab = allocator.allocate(8L * slabPageCount * ROWS_PER_PAGE * fieldCount, 8);
+    int slabIndex = pageCount >>> SLAB_SHIFT;
+    if (slabIndex < slabs.length) {
+      slab.copyFrom(slabs[slabIndex]);
+    }
+    slabs = Arrays.copyOf(slabs, slabIndex + 1);
+    slabs[slabIndex] = slab;
+    int oldPageCount = pageCount;
+    pageCount = slabIndex * PAGES_PER_SLAB + slabPageCount;
     rowCounts = ByteArrays.grow(rowCounts, pageCount);
     previousPages = IntArrays.grow(previousPages, pageCount);
     firstEventTimes = LongArrays.grow(firstEventTimes, pageCount);
-    for (int index = 1; index <= PAGES_PER_SLAB; index++) {
-      freePages.add(pageCount - index);
+    for (int page = pageCount - 1; page >= oldPageCount; page--) {
+      freePages.add(page);
     }
   }
 

@@ -2,14 +2,14 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
-import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +17,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the steps up to the time of some views from the versions in them, as bar blocks do from
@@ -59,38 +58,39 @@ public final class PastSteps {
   /** Bounds the keys times the bars of a range of one series. */
   private final long maxRangeCellCount;
 
-  private long pendingRevisionCount;
+  /** The revisions that it has found for steps that it has yet to pass on. */
+  private final RevisionReservation pendingRevisions;
 
   PastSteps(AggregatorViews views, Map<Series, Demand> demands, long maxRangeCellCount) {
     this.maxRangeCellCount = maxRangeCellCount;
     this.views = views;
     this.demands = demands;
+    pendingRevisions =
+        new RevisionReservation(views.context().revisionHeap(), PENDING_REVISION_BYTE_COUNT);
     maxKeyRowCount = MAX_KEY_PART_COUNT * views.context().partRowCount();
   }
 
   /**
-   * Returns the steps from each series' first bar to the last that is sealed at {@code time}, in
+   * Passes on the steps from each series' first bar to the last that is sealed at {@code time}, in
    * order and with all revisions of those bars.
    *
    * @param recordings by dataset name, with at least every row that is known by {@code time}
+   * @param maxRangeCellCount bounds the cells of each series that are folded at once
+   * @throws FencelineException with {@code OVERLOADED} if the context's {@link HeapReserver}
+   *     refuses the revisions
    */
-  public static Map<Series, List<BarUpdate>> computeSteps(
+  public static void computeSteps(
       AggregatorContext context,
       Map<Series, Demand> demands,
       ToLongFunction<Series> firstBars,
       Map<String, Recording> recordings,
-      long time) {
+      long time,
+      long maxRangeCellCount,
+      LiveAggregator.Listener listener) {
     AggregatorViews views =
         AggregatorViews.loadViews(context, demands, firstBars, recordings, time);
-    var steps = new PastSteps(views, demands, Long.MAX_VALUE);
-    Map<Series, List<BarUpdate>> updates = new LinkedHashMap<>();
-    for (List<Series> group : Series.groupByScan(demands)) {
-      steps.computeSteps(
-          group,
-          firstBars,
-          (series, update) -> updates.computeIfAbsent(series, _ -> new ArrayList<>()).add(update));
-    }
-    return updates;
+    var steps = new PastSteps(views, demands, maxRangeCellCount);
+    Series.groupByScan(demands).forEach(group -> steps.computeSteps(group, firstBars, listener));
   }
 
   /** Passes on the steps of series of one scan as soon as their range is folded. */
@@ -99,9 +99,7 @@ public final class PastSteps {
     Series first = group.getFirst();
     long endStep = findEndStep(first);
     List<UpdateSink> sinks =
-        group.stream()
-            .map(each -> new UpdateSink(each, firstBars.applyAsLong(each), endStep))
-            .toList();
+        group.stream().map(each -> createSink(each, firstBars.applyAsLong(each), endStep)).toList();
     Queue<Workspace> workspaces = new ConcurrentLinkedQueue<>();
     long firstBar = sinks.stream().mapToLong(sink -> sink.firstStep).min().orElseThrow();
     while (firstBar < endStep) {
@@ -128,16 +126,16 @@ public final class PastSteps {
     long endBar = firstBar + barCount;
     List<BarUpdate> updates = new ArrayList<>();
     foldRange(
-        List.of(new UpdateSink(series, firstBar, endBar)),
+        List.of(createSink(series, firstBar, endBar)),
         new ConcurrentLinkedQueue<>(),
         createRange(series, firstBar, barCount, endBar),
         (_, update) -> updates.add(update.removeRevisions()));
     return updates;
   }
 
-  /** Returns the heap of the revisions that it has found for steps that it has yet to pass on. */
-  long getPendingByteCount() {
-    return pendingRevisionCount * PENDING_REVISION_BYTE_COUNT;
+  private UpdateSink createSink(Series series, long minBar, long endStep) {
+    return new UpdateSink(
+        series, minBar, endStep, count -> checkReserved(pendingRevisions.tryAddRevisions(count)));
   }
 
   private long findEndStep(Series series) {
@@ -173,11 +171,7 @@ public final class PastSteps {
     } finally {
       views.endReads();
     }
-    pendingRevisionCount =
-        idleWorkspaces.stream()
-            .flatMap(workspace -> workspace.sinks.stream())
-            .mapToLong(sink -> sink.revisionCount)
-            .sum();
+
     List<List<BarUpdate>> updates = new ArrayList<>();
     tasks.clear();
     for (int index = 0; index < sinks.size(); index++) {
@@ -195,9 +189,21 @@ public final class PastSteps {
     }
     for (int index = 0; index < sinks.size(); index++) {
       for (BarUpdate update : updates.get(index)) {
-        pendingRevisionCount -= update.revisions.values().length;
         listener.addUpdate(sinks.get(index).series, update);
       }
+    }
+    checkReserved(
+        pendingRevisions.tryResize(
+            idleWorkspaces.stream()
+                .flatMap(workspace -> workspace.sinks.stream())
+                .mapToLong(UpdateSink::getRevisionCount)
+                .sum()));
+  }
+
+  private static void checkReserved(boolean isReserved) {
+    if (!isReserved) {
+      throw new FencelineException(
+          ErrorCode.OVERLOADED, "The host has no memory for the revisions of the past steps");
     }
   }
 
@@ -276,9 +282,7 @@ public final class PastSteps {
               .map(input -> views.getDataset(input).getView())
               .toList();
       sinks =
-          targets.stream()
-              .map(each -> new UpdateSink(each.series, each.minBar, each.endStep))
-              .toList();
+          targets.stream().map(each -> createSink(each.series, each.minBar, each.endStep)).toList();
       aggregator = views.createAggregator(group, sinks, slots);
     }
 
@@ -330,76 +334,6 @@ public final class PastSteps {
     private void foldSlots(BarRange range) {
       sinks.forEach(sink -> sink.rangeStart = range.getFirstBar());
       aggregator.foldKeys(slots, range);
-    }
-  }
-
-  /** Collects the steps [firstStep, endStep), and ignores earlier bars. */
-  private static final class UpdateSink implements CellSink {
-    private final Series series;
-    private final long minBar;
-    private final long firstStep;
-    private final long endStep;
-    private final @Nullable BarUpdateBuilder[] revisions;
-
-    /**
-     * The first releases of the bars from {@link #cellsStart} on. Each range reuses the buffers.
-     */
-    private final List<BarUpdateBuilder> cells = new ArrayList<>();
-
-    private long cellsStart;
-    private long rangeStart;
-    private long revisionCount;
-
-    UpdateSink(Series series, long minBar, long endStep) {
-      this.series = series;
-      this.minBar = minBar;
-      this.endStep = endStep;
-      firstStep = Math.clamp(minBar, Math.min(endStep, series.schedule().getFirstBar()), endStep);
-      revisions = new BarUpdateBuilder[Math.toIntExact(endStep - firstStep)];
-    }
-
-    @Override
-    public void addCell(int slot, int bar, double value) {
-      if (rangeStart + bar >= firstStep) {
-        int barOffset = (int) (rangeStart + bar - cellsStart);
-        while (cells.size() <= barOffset) {
-          cells.add(new BarUpdateBuilder(0, 0));
-        }
-        cells.get(barOffset).addCell(slot, value);
-      }
-    }
-
-    @Override
-    public void addRevision(int slot, int bar, int step, double value) {
-      if (rangeStart + bar >= firstStep) {
-        getRevisions(rangeStart + step).addRevision(rangeStart + bar, slot, value);
-        revisionCount++;
-      }
-    }
-
-    /** {@code barOffset} is that of the target's step from {@link #cellsStart}. */
-    void moveCellsTo(BarUpdateBuilder target, int barOffset) {
-      if (barOffset < cells.size()) {
-        target.addCells(cells.get(barOffset));
-        cells.get(barOffset).reset(0);
-      }
-      int index = (int) (target.getStep() - firstStep);
-      BarUpdateBuilder update = revisions[index];
-      if (update != null) {
-        target.addCells(update);
-        revisionCount -= update.getRevisionCount();
-        revisions[index] = null;
-      }
-    }
-
-    private BarUpdateBuilder getRevisions(long step) {
-      int index = (int) (step - firstStep);
-      BarUpdateBuilder update = revisions[index];
-      if (update == null) {
-        update = new BarUpdateBuilder(step, minBar);
-        revisions[index] = update;
-      }
-      return update;
     }
   }
 }

@@ -82,8 +82,7 @@ public final class PrivateAggregator {
   }
 
   private void reserveRevisions() {
-    long byteCount = source.getByteCount() + pastSteps.getPendingByteCount();
-    memory.reserver().accept(Math.max(0, byteCount - 2 * memory.maxByteCount()));
+    memory.reserver().accept(Math.max(0, source.getByteCount() - 2 * memory.maxByteCount()));
   }
 
   private boolean isLastBarOfWindow(long bar) {

@@ -1,0 +1,38 @@
+package io.fenceline.worker.task;
+
+import io.fenceline.core.memory.MemoryUse;
+import io.fenceline.engine.bars.live.HeapReserver;
+import io.fenceline.worker.memory.MemoryPool;
+
+/**
+ * The revisions that a task's own aggregator is folding. The task cannot do without them, so it
+ * waits for their memory or fails. Thread-safe.
+ */
+final class RevisionHeap implements HeapReserver {
+  private static final long UNRESERVED_BYTE_COUNT = MemoryUse.REPLAY_STEPS.getLimit();
+
+  private final MemoryPool.Reservation reservation;
+  private long byteCount;
+
+  RevisionHeap(MemoryPool.Reservation reservation) {
+    this.reservation = reservation;
+  }
+
+  @Override
+  public synchronized boolean tryAddBytes(long change) {
+    long reservedByteCount = Math.max(0, byteCount + change - UNRESERVED_BYTE_COUNT);
+    if (change > 0 && reservedByteCount > 0) {
+      reservation.growTo(reservedByteCount);
+    } else if (byteCount > UNRESERVED_BYTE_COUNT) {
+      reservation.shrinkTo(reservedByteCount);
+    }
+    byteCount += change;
+    return true;
+  }
+
+  /** Call it once the aggregator is discarded. */
+  synchronized void releaseMemory() {
+    reservation.close();
+    byteCount = 0;
+  }
+}
