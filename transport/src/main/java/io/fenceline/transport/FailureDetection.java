@@ -7,7 +7,7 @@ public final class FailureDetection {
    */
   public static final String FACTOR_PROPERTY = "fenceline.failureDetectionFactor";
 
-  public static final int FACTOR = Integer.getInteger(FACTOR_PROPERTY, 1);
+  public static final long FACTOR = Long.getLong(FACTOR_PROPERTY, 1);
 
   private FailureDetection() {}
 }

@@ -101,7 +101,7 @@ public final class PeerHealth {
     return isLost(nowNanos)
         || (isSlow(nowNanos)
             && getDelayNanos(nowNanos)
-                >= Math.max(MIN_FAILURE_DELAY_NANOS, tolerance.getDelayNanos(nowNanos)));
+                >= Math.max((double) MIN_FAILURE_DELAY_NANOS, tolerance.getDelayNanos(nowNanos)));
   }
 
   public boolean isDown(long nowNanos) {

@@ -132,7 +132,9 @@ public final class PackReader {
 
   /** Returns the blobs whose transfer to a reader has failed since the last call. */
   public List<BlobId> takeSuspectBlobIds() {
-    return suspectBlobIds.stream().filter(suspectBlobIds::remove).toList();
+    List<BlobId> blobIds = List.copyOf(suspectBlobIds);
+    blobIds.forEach(suspectBlobIds::remove);
+    return blobIds;
   }
 
   /** Returns whether finding the blob reads a file. */
