@@ -30,6 +30,25 @@ Net alphas are updated by each step and never recomputed from the multipliers. R
 
 An infeasible bar fails the window by default. A null weight would make `prior(w)` null, and the next bar would silently trade from an empty portfolio.
 
+## The second solver
+
+Testers found that the first solver published weights far off their constraints beside a variance of 1e-32, missed 1e-12 with large costs, and failed one feasible bar in 3,000. My earlier checks had only moderate scales.
+
+`PlantedProblem` derives the alphas from a chosen solution and its multipliers, so the optimum is known without a solver. Its curvatures range from 1e-32 to 1e20, with repeated constraints, degenerate groups and solutions at a vertex. A problem is right if its constraints hold to 1e-12 and its objective to 1e-10, both in exact arithmetic. The generator gained large bounds and outlying variances before the last two rows.
+
+| step | problems | wrong weights | no solution |
+|---|---|---|---|
+| the first solver | 20,000 | 3,860 | 1,184 |
+| separate gains for buying and selling, orthonormal constraints, and proximal rounds with a floor on the curvature | 120,000 | 49 | 15 |
+| zero weights count as solved only once the risk multipliers are 0 too; the line search accepts a slope of rounding noise; a stall raises the floor | 180,000 | 0 | 15 |
+| no step for a residual of rounding noise; constraints pivoted by their remainder | 280,000 | 0 | 2 |
+| the harder generator | 150,000 | 22 | 0 |
+| gains recomputed from the multipliers at the end, and solved again if they had drifted | 200,000 | 0 | 3 |
+
+The wrong weights of the second and fifth rows met their constraints, so a check of those alone would not have found them. The last three failures are errors and not weights. I did not find their cause.
+
+I considered projecting the first solver's weights onto the constraints. That repairs neither the stalls nor an active set that was chosen under a wide tolerance, so I did not build it. The first solver stays for stored flows.
+
 ## What is left
 
 - Limits on gross exposure and turnover, and inequalities on groups. Each is one more multiplier with a sign, which the line search must respect.

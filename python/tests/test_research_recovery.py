@@ -27,8 +27,9 @@ FLOW = """
     let ret = first_release(last(returns.ret))
     let peer = at_key(ret, last(returns.peer))
     let score = predict(network, [ret, peer, pca_residual(ret, 4, k = 1)])
+    let held = if(is_null(cs_zscore(score) + peer + ret), 0, prior(target))
     state target = cs_optimize(cs_zscore(score), [peer], [0.1], 1 + abs(ret), budget = 0,
-                               previous = prior(target), cost = 0.05)
+                               previous = held, cost = 0.05)
     key group
     output mean_peer = cs_mean(peer, by = group)
     output weight = cs_sum(target, by = group)

@@ -51,6 +51,20 @@ class LanguageVersionTest {
         .isEqualTo(isIdKept);
   }
 
+  /** Release 0.6.0 computed these ids. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          start 2024-01-01;state w = cs_optimize(c, [c], [1], 1, previous = prior(w), cost = 1);output x = w | 18c9ae916b89c56e9d555938df90516632c468ef83f482301eb7a2b3d6d0212e
+          output x = cs_slope(c, [c * c], 1, fixed_effects = sign(c)) | 5e0996375d21c227fd2d44d97e712a9bb6b6641b059c7f935c90743193ec67c6
+          """)
+  void onlyVersion6GivesCorrectedOperatorsANewId(String body, String expectedId) {
+    assertThat(compileBody("bar 1d;" + body, 5).getFlowId()).hasToString(expectedId);
+    assertThat(compileBody("bar 1d;" + body, 6).getFlowId().toString()).isNotEqualTo(expectedId);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1, and, 0, NaN, NaN",

@@ -46,7 +46,9 @@ final class ReferenceCrossSection {
     double deviation = ReferenceStatistics.reduceValues("std", x);
     String name = call.operator().getName().replaceFirst("^cs_", "");
     return switch (name) {
-      case "optimize" -> ReferencePortfolio.optimizeRows(members, options);
+      case "optimize" ->
+          ReferencePortfolio.optimizeRows(
+              members, options, !call.operator().getCanonicalName().endsWith("@5"));
       case "demean" -> row -> row[0] - mean;
       case "zscore" -> row -> (row[0] - mean) / deviation;
       case "rank" -> {

@@ -60,6 +60,8 @@ final class ReferenceElementwise {
       case "normal_pdf" -> StrictMath.exp(-x * x / 2) / Math.sqrt(2 * Math.PI);
       case "#if_present" -> x;
       case "#result" -> FailureKernels.isFailure(x) ? Double.NaN : x;
+      case "#dropped_position" ->
+          x != 0 ? FailureKernels.encodeFailure("cs_optimize has no weight for a key") : Double.NaN;
       case "#failure" -> FailureKernels.isFailure(x) ? FailureKernels.toFlag(x) : Double.NaN;
       case "sqrt" -> Math.sqrt(x);
       case "log" -> StrictMath.log(x);

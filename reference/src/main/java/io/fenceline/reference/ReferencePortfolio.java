@@ -48,8 +48,14 @@ final class ReferencePortfolio {
   }
 
   /** Maps each of {@code rows}, by identity, to its weight. */
-  static ToDoubleFunction<double[]> optimizeRows(List<double[]> rows, Options options) {
-    List<double[]> members = rows.stream().filter(row -> row[1] > 0 && row[5] >= 0).toList();
+  static ToDoubleFunction<double[]> optimizeRows(
+      List<double[]> rows, Options options, boolean omitsNoise) {
+    List<double[]> valid = rows.stream().filter(row -> row[1] > 0 && row[5] >= 0).toList();
+    double maxVariance = valid.stream().mapToDouble(row -> row[1]).max().orElse(0);
+    List<double[]> members =
+        valid.stream()
+            .filter(row -> !omitsNoise || row[1] > 1e-20 || row[1] > 1e-20 * maxVariance)
+            .toList();
     double[] weights =
         members.isEmpty() ? null : new ReferencePortfolio(options, members).solveProblem();
     double failure =

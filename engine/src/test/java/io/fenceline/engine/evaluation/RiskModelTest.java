@@ -37,7 +37,8 @@ class RiskModelTest {
         "output y = cs_optimize(x, [a, a], [1, 1, 1], 2, lower = 0, upper = 0.15, budget = 1, strict = 0)",
         "output y = if(cs_top(a, 6), cs_optimize(if(cs_top(b, 9), x, null), [1], [1], 1, budget = 0), null)",
         "start 2026-03-05T14:00:00Z;let returns = cs_slopes(x, [a, b], ridge = 1);"
-            + "state w = cs_optimize(x, [a, b], ts_cov_matrix(returns, 5), 1, lower = -0.5, upper = 0.5, budget = 0, previous = prior(w), cost = 0.25);output y = w"
+            + "let held = if(is_null(x + a + b + ts_cov(cs_slope(x, [a, b], 1, ridge = 1), 1, 5)), 0, prior(w));"
+            + "state w = cs_optimize(x, [a, b], ts_cov_matrix(returns, 5), 1, lower = -0.5, upper = 0.5, budget = 0, previous = held, cost = 0.25);output y = w"
       })
   void agreesWithTheReferenceInAllModes(String body) {
     FlowAgreement.assertAgreementOnRandomData(DEFINITIONS + body, KEYS);
@@ -66,6 +67,64 @@ class RiskModelTest {
           .hasSizeGreaterThan(100)
           .allMatch(difference -> Math.abs(difference) < 1e-9);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a - cs_demean(a, by = sector)                  | ''
+          a - cs_demean(a, by = sector)                  | , weight = 1 + abs(b)
+          a - cs_demean(a, by = sector)                  | , by = cs_rank(b) > 0.5
+          cs_mean(a, by = sector) * (b + 0.3) / (b + 0.3) | ''
+          (sector == "a") + 1e-7 * b                     | ''
+          0.7 * (b + 0.3) / (b + 0.3)                    | ''
+          """)
+  void regressorThatTheFixedEffectsExplainIsSingular(String regressor, String options) {
+    String arguments = "x, [b, %s], fixed_effects = sector%s".formatted(regressor, options);
+
+    List<WindowRows> windows =
+        computeWindows(
+            60,
+            "output y = x;output slope = cs_slope(%1$s, i = 2);output residual = cs_residual(%1$s);output intercept = cs_intercept(%1$s)"
+                .formatted(arguments));
+
+    assertThat(listValues(windows, 0)).hasSizeGreaterThan(100);
+    for (int column = 1; column < 4; column++) {
+      assertThat(listValues(windows, column)).isEmpty();
+    }
+  }
+
+  /** Key K3 has no alpha at every seventh bar, and the cost forbids any trade after the first. */
+  @Test
+  void heldKeyWithoutAnArgumentFailsInEveryModeUnlessTheFlowHoldsOrSellsIt() {
+    String body =
+        """
+        start 2026-03-05T14:40:00Z
+        let listed = ffill(0 * x, 999)
+        let is_halted = key() == "K3" and bar_index() / 7 == floor(bar_index() / 7)
+        let alpha = if(is_halted, null, 1) * listed
+        state w = cs_optimize(%s, [1], [1], 1, budget = 1, cost = 100, %s)
+        output y = if(key() == "K3", 1, null) * w
+        """;
+    TestCatalog catalog = createCatalog(14);
+
+    for (String options : List.of("prior(w)", "coalesce(prior(w), 0)", "prior(w), strict = 0")) {
+      Plan plan = compileBody(catalog, body.formatted("alpha", "previous = " + options));
+      for (Driver driver : Driver.values()) {
+        assertThatThrownBy(
+                () -> driver.computeRows(plan, catalog, findWindows(plan), new SplittableRandom(1)))
+            .hasMessageContainingAll("key 'K3'", "To hold the position", "If it is sold");
+      }
+    }
+    String holding =
+        "previous = prior(w), lower = if(is_halted, coalesce(prior(w), 0), 0), upper = if(is_halted, coalesce(prior(w), 0), 1)";
+    assertThat(listValues(computeWindows(14, body.formatted("ffill(alpha, 5)", holding)), 0))
+        .hasSizeGreaterThan(10)
+        .allMatch(weight -> weight > 0.05);
+    String selling = "previous = if(is_null(alpha), 0, prior(w))";
+    assertThat(listValues(computeWindows(14, body.formatted("alpha", selling)), 0)).endsWith(0.0);
   }
 
   @Test

@@ -49,6 +49,10 @@ final class CallLowering {
     return featureOrders;
   }
 
+  LanguageVersion getVersion() {
+    return declarations.getVersion();
+  }
+
   long getDelay() {
     return builder.getSchedule().getDelay();
   }

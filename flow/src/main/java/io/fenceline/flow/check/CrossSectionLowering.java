@@ -1,6 +1,8 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.operator.FailureOperators;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
@@ -20,6 +22,9 @@ import java.util.stream.Stream;
 
 /** Lowers the cross-sectional calls, some of them to several nodes. */
 record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
+  /** A deviation below this fraction of the mean is the rounding of a few operations. */
+  private static final double ROUNDING_ERROR = 1e-14;
+
   Term lowerCall(BoundCall call) {
     List<Term> values = listTerms(call.getOperands());
     if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
@@ -56,9 +61,37 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
     List<Term> centered = new ArrayList<>(values);
     for (int index = 0; index < Node.Panel.omitWeight(values, options).size(); index++) {
       Term value = keepIfPresent(values.get(index), membership);
-      centered.set(index, lowering.createElementwise("-", value, createGroupMean(call, value)));
+      Term deviation = lowering.createElementwise("-", value, createGroupMean(call, value));
+      boolean isChecked =
+          index > 0
+              && options.getDouble("ridge") == 0
+              && lowering.getVersion().isAtLeast(LanguageVersion.V6);
+      centered.set(index, isChecked ? removeNoise(call, value, deviation, by) : deviation);
     }
     return createCall(operator, centered, by, options.with("intercept", 0.0));
+  }
+
+  /**
+   * Makes a regressor 0, and so the regression singular, if the groups leave almost none of its
+   * variance. The fit itself sees only the {@code deviation} from the groups' means.
+   */
+  private Term removeNoise(BoundCall call, Term value, Term deviation, Optional<Term> by) {
+    Term mean = createMean(call, value, by);
+    Term variance =
+        createMean(call, createSquare(lowering.createElementwise("-", value, mean)), by);
+    Term minVariance =
+        lowering.createElementwise(
+            "greatest",
+            lowering.createElementwise("*", variance, createNumber(Regression.MIN_PIVOT_RATIO)),
+            createSquare(lowering.createElementwise("*", mean, createNumber(ROUNDING_ERROR))));
+    Term isKept =
+        lowering.createElementwise(
+            ">=", createMean(call, createSquare(deviation), by), minVariance);
+    return lowering.createElementwise("*", deviation, isKept);
+  }
+
+  private Term createSquare(Term value) {
+    return lowering.createElementwise("*", value, value);
   }
 
   private Term lowerIntercept(BoundCall call, List<Term> values) {
@@ -80,11 +113,15 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
 
   /** Returns the mean with the weight of {@code call}, within all its groups. */
   private Term createGroupMean(BoundCall call, Term value) {
+    return createMean(call, value, combineGroups(call.streamGroups()));
+  }
+
+  private Term createMean(BoundCall call, Term value, Optional<Term> by) {
     Optional<Term> weight = call.findArgument("weight").map(Argument::requireTerm);
     return createCall(
         OperatorCatalog.getDefinition("cs_mean"),
         Stream.concat(Stream.of(value), weight.stream()).toList(),
-        combineGroups(call.streamGroups()),
+        by,
         weight.isPresent() ? Options.NONE.with("weight", 1.0) : Options.NONE);
   }
 
@@ -92,7 +129,7 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
   private Term lowerOptimization(BoundCall call) {
     List<Argument> exposures = call.listElements("x");
     checkOptimization(call, exposures.size());
-    Term zero = lowering.lowerNumber(0).term();
+    Term zero = createNumber(0);
     Optional<Term> groups = combineGroups(call.streamGroups());
     List<Term> values =
         new ArrayList<>(
@@ -107,11 +144,51 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
     Stream.of("x", "neutral", "covariance")
         .forEach(name -> values.addAll(listTerms(call.listElements(name))));
     Options options = call.getOptions().with("factor_count", (double) exposures.size());
-    return createCall(
-        call.getOperator(),
-        values,
-        Optional.empty(),
-        groups.isPresent() ? options.with("neutral_groups", 1.0) : options);
+    Term weight =
+        createCall(
+            call.getOperator(),
+            values,
+            Optional.empty(),
+            groups.isPresent() ? options.with("neutral_groups", 1.0) : options);
+    return lowering.getVersion().isAtLeast(LanguageVersion.V6)
+        ? checkPositions(call, weight)
+        : weight;
+  }
+
+  /** Fails for a key that has a position and no weight, unless its trades cost nothing. */
+  private Term checkPositions(BoundCall call, Term weight) {
+    Term previous = getTermOrDefault(call, "previous", 0);
+    List<Term> parts = previous.listKeyBoundParts();
+    if (parts.isEmpty()) {
+      return weight;
+    }
+    // Only a key with records has a position, whatever the default of `previous` is.
+    Term position =
+        previous.getTyping().keyBound()
+            ? previous
+            : keepIfPresent(
+                previous, lowering.createElementwise("coalesce", parts.toArray(Term[]::new)));
+    Term cost =
+        lowering.createElementwise("coalesce", getTermOrDefault(call, "cost", 0), createNumber(1));
+    Term isDropped =
+        lowering.createElementwise("and", lowering.createElementwise("is_null", weight), cost);
+    Term dropped = lowering.createElementwise("*", position, isDropped);
+    if (call.getOptions().getInt("strict") == 0) {
+      // The flow has asked for the null weights of a bar without a solution.
+      Term memberCount =
+          createCall(
+              OperatorCatalog.getDefinition("cs_count"),
+              List.of(weight),
+              Optional.empty(),
+              Options.NONE);
+      dropped = keepIfPresent(dropped, memberCount);
+    }
+    return lowering.createElementwise(
+        "coalesce", weight, lowering.createElementwise(FailureOperators.DROPPED_POSITION, dropped));
+  }
+
+  private Term createNumber(double number) {
+    return lowering.lowerNumber(number).term();
   }
 
   private static void checkOptimization(BoundCall call, int factorCount) {
@@ -144,7 +221,7 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
   private Term getTermOrDefault(BoundCall call, String name, double defaultValue) {
     return call.findArgument(name)
         .map(Argument::requireTerm)
-        .orElseGet(() -> lowering.lowerNumber(defaultValue).term());
+        .orElseGet(() -> createNumber(defaultValue));
   }
 
   private Term createCall(

@@ -48,9 +48,7 @@ final class SplitDegrees {
 
   /** Returns the operator's name, or an empty one for a plug-in, which can hide a built-in. */
   static String getBuiltInName(BoundCall call) {
-    return OperatorCatalog.getDefinitions().contains(call.getOperator())
-        ? call.getOperator().getName()
-        : "";
+    return OperatorCatalog.isAnalyzed(call.getOperator()) ? call.getOperator().getName() : "";
   }
 
   static boolean isUnitless(BoundCall call) {

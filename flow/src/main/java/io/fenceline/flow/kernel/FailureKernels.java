@@ -19,6 +19,9 @@ public final class FailureKernels {
 
   private static final int MAX_MESSAGE_COUNT = 4_096;
 
+  private static final String DROPPED_POSITION_MESSAGE =
+      "cs_optimize has no weight for a key that has a previous position: one of its arguments is null, or its specific variance is 0. To hold the position, fill the arguments with ffill or coalesce, and set lower and upper to it. If it is sold, pass 0 for it, as in previous = if(is_null(alpha), 0, prior(w))";
+
   /** The messages of this process's recent failure values, least recently used first. */
   private static final SequencedMap<Double, String> MESSAGES_BY_FLAG = new LinkedHashMap<>();
 
@@ -75,6 +78,15 @@ public final class FailureKernels {
     double[] values = arguments[0];
     for (int index = 0; index < count; index++) {
       result[index] = Math.abs(values[index]) >= ValueColumn.EXACT_INTEGER_LIMIT ? 1 : Double.NaN;
+    }
+  }
+
+  /** Fails for each position of a key to which {@code cs_optimize} has given no weight. */
+  public static void failDroppedPositions(double[][] arguments, double[] result, int count) {
+    double[] positions = arguments[0];
+    for (int index = 0; index < count; index++) {
+      result[index] =
+          Math.abs(positions[index]) > 0 ? encodeFailure(DROPPED_POSITION_MESSAGE) : Double.NaN;
     }
   }
 

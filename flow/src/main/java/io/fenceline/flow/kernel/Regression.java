@@ -12,7 +12,7 @@ import jdk.incubator.vector.DoubleVector;
  * keys. A singular fit has null slopes. The fits are valid as long as the workspace's rows are.
  */
 public final class Regression {
-  private static final double MIN_PIVOT_RATIO = 1e-10;
+  public static final double MIN_PIVOT_RATIO = 1e-10;
 
   /** The options of a fit. */
   public record Model(boolean hasIntercept, double ridge) {

@@ -91,16 +91,17 @@ final class CrossSectionOperators {
                   Parameter.RIDGE,
                   Parameter.WEIGHT,
                   Parameter.FIXED_EFFECTS),
-          defineOptimizer());
+          defineOptimizer()
+              .since(LanguageVersion.V6)
+              .kernel(options -> PortfolioKernel.of(options, false)));
 
   private CrossSectionOperators() {}
 
-  private static OperatorDefinition.Builder defineOptimizer() {
+  static OperatorDefinition.Builder defineOptimizer() {
     return OperatorDefinition.define(
             Family.CROSS_SECTION,
             "cs_optimize",
             "The weight in the [optimal portfolio](portfolios.md) under a factor risk model with the exposures x.")
-        .since(LanguageVersion.V5)
         .values("alpha")
         .parameters(
             Parameter.valueList("x", MAX_FACTOR_COUNT),
@@ -117,8 +118,7 @@ final class CrossSectionOperators {
             Parameter.of("cost", Parameter.Kind.VALUE).withDefault(null),
             Parameter.integer("strict", 0, 1).withDefault("1"))
         .typing(TypingRule.KEY_BOUND)
-        .fallible()
-        .kernel(PortfolioKernel::of);
+        .fallible();
   }
 
   /** With {@code by}, the compiler makes the result key-bound. */

@@ -17,6 +17,13 @@ public final class FailureOperators {
       define("#if_present", "x, or null if y is null.", FailureKernels::keepIfPresent)
           .anyValues("y")
           .build();
+  public static final OperatorDefinition DROPPED_POSITION =
+      OperatorDefinition.define(
+              Family.ELEMENTWISE, "#dropped_position", "A failure value if x is not 0, else null.")
+          .values("x")
+          .fallible()
+          .kernel(_ -> (ElementwiseKernel) FailureKernels::failDroppedPositions)
+          .build();
 
   private FailureOperators() {}
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,6 +29,13 @@ public final class OperatorCatalog {
   private static final Map<String, OperatorDefinition> DEFINITIONS_BY_NAME =
       DEFINITIONS.stream()
           .collect(Collectors.toUnmodifiableMap(OperatorDefinition::getName, Function.identity()));
+
+  /** The compiler analyzes calls by name from version 5 on. */
+  private static final Set<OperatorDefinition> ANALYZED_DEFINITIONS =
+      Stream.of(LanguageVersion.values())
+          .filter(version -> version.isAtLeast(LanguageVersion.V5))
+          .flatMap(version -> listDefinitions(version).stream())
+          .collect(Collectors.toUnmodifiableSet());
 
   /** Combines two elements of a {@code by} list. A flow cannot name it. */
   public static final OperatorDefinition GROUP_PAIR =
@@ -60,6 +68,11 @@ public final class OperatorCatalog {
       }
     }
     return List.copyOf(newest.values());
+  }
+
+  /** Tells whether {@code operator} is built in, and was not superseded before version 5. */
+  public static boolean isAnalyzed(OperatorDefinition operator) {
+    return ANALYZED_DEFINITIONS.contains(operator);
   }
 
   /** Returns the current definitions, in the order of the operator reference. */

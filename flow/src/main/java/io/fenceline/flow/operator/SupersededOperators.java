@@ -9,6 +9,7 @@ import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
 import io.fenceline.flow.kernel.series.TwoPassShapeKernel;
+import io.fenceline.flow.portfolio.PortfolioKernel;
 import java.util.List;
 
 /** Defines the earlier versions of operators, which only stored flows use. */
@@ -30,6 +31,9 @@ final class SupersededOperators {
           TimeSeriesOperators.defineForecast(Family.PANEL, "panel_forecast", "Sums in key order.")
               .kernel(_ -> PanelKernel.ORDERED_SUMS)
               .typing(TypingRule.ANY_REGRESSOR),
+          CrossSectionOperators.defineOptimizer()
+              .since(LanguageVersion.V5)
+              .kernel(options -> PortfolioKernel.of(options, true)),
           CrossSectionOperators.defineStatistic("cs_sum", "Sums in key order.", "x")
               .kernel(_ -> CrossSectionKernels.createSum()),
           CrossSectionOperators.defineStatistic("cs_mean", "Sums in key order.", "x")

@@ -46,6 +46,7 @@ final class PluginChecks {
   private static Optional<OperatorDefinition> findFallibleOperator(Node node) {
     return Optional.ofNullable(
             switch (node) {
+              case Node.Elementwise call -> call.operator();
               case Node.TimeSeries call -> call.operator();
               case Node.CrossSection call -> call.operator();
               case Node.TableCall call -> call.operator();

@@ -35,26 +35,9 @@ final class AssetWeights {
     }
   }
 
-  /** Lists the free assets in ascending order, and returns their number. */
-  int listFreeAssets(int[] assets) {
-    int count = 0;
-    for (int asset = 0; asset < weights.length; asset++) {
-      assets[count] = asset;
-      count += isFree(asset) ? 1 : 0;
-    }
-    return count;
-  }
-
   /** Bounds the rounding error of a free asset's weight. */
   double estimateError(int asset) {
     return ROUNDING_ERROR * Math.abs(netAlphas[asset]) * compliances[asset];
-  }
-
-  private boolean isFree(int asset) {
-    double weight = weights[asset];
-    return weight > problem.lowerBounds()[asset]
-        && weight < problem.upperBounds()[asset]
-        && (weight != problem.previousWeights()[asset] || problem.costs()[asset] == 0);
   }
 
   private void computeRange(int start, int end, double decrement) {
@@ -84,7 +67,7 @@ final class AssetWeights {
       for (int asset = start; asset < end; asset++) {
         sum += weights[asset];
         tolerance += ROUNDING_ERROR * Math.abs(weights[asset]);
-        if (isFree(asset)) {
+        if (problem.isFree(asset, weights[asset])) {
           slope += compliances[asset];
           tolerance += estimateError(asset);
         }

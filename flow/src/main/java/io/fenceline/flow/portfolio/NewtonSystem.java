@@ -4,8 +4,8 @@ import io.fenceline.flow.kernel.Rows;
 import java.util.Arrays;
 
 /**
- * Solves for the Newton step of {@link PortfolioSolver}. The groups keep their sums, so each column
- * enters the Hessian less its mean over the free assets of each group. Not thread-safe.
+ * Solves for the Newton step of the dual. The groups keep their sums, so each column enters the
+ * Hessian less its mean over the free assets of each group. Not thread-safe.
  */
 final class NewtonSystem {
   private final PortfolioProblem problem;

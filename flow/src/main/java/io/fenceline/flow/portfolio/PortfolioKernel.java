@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param budget the sum of the weights, or NaN if it is free
  * @param isStrict whether a problem without a solution gives a failure value, and not null
+ * @param isSuperseded whether it computes what language version 5 did
  */
 public record PortfolioKernel(
-    int factorCount, double riskAversion, double budget, boolean hasGroups, boolean isStrict)
+    int factorCount,
+    double riskAversion,
+    double budget,
+    boolean hasGroups,
+    boolean isStrict,
+    boolean isSuperseded)
     implements Kernel {
   // The indexes of the first arguments. A bound of the greatest magnitude is none.
   static final int ALPHA = 0;
@@ -33,13 +39,14 @@ public record PortfolioKernel(
   /** Of a covariance, relative to the product of its factors' deviations. */
   private static final double COVARIANCE_TOLERANCE = 1e-9;
 
-  public static PortfolioKernel of(Options options) {
+  public static PortfolioKernel of(Options options, boolean isSuperseded) {
     return new PortfolioKernel(
         options.getInt("factor_count"),
         options.getDouble("risk_aversion"),
         options.contains("budget") ? options.getDouble("budget") : Double.NaN,
         options.contains("neutral_groups"),
-        options.getInt("strict") != 0);
+        options.getInt("strict") != 0,
+        isSuperseded);
   }
 
   public static int countCovariances(int factorCount) {
@@ -61,7 +68,11 @@ public record PortfolioKernel(
       return;
     }
     double[][] perKeyRows = Arrays.copyOf(rows, perKeyCount);
-    var members = PortfolioMembers.find(perKeyRows, sortedSlots);
+    var members =
+        PortfolioMembers.find(
+            perKeyRows,
+            sortedSlots,
+            isSuperseded ? 0 : PortfolioMembers.findNoiseVariance(perKeyRows, sortedSlots));
     if (members.slots().length == 0) {
       return;
     }
@@ -81,7 +92,8 @@ public record PortfolioKernel(
           memberCount,
           "the covariance is not positive semidefinite. Estimate all its entries from the same bars");
     }
-    var solver = new PortfolioSolver(createProblem(values, riskColumns, groupEnds));
+    PortfolioProblem problem = createProblem(values, riskColumns, groupEnds);
+    Solver solver = isSuperseded ? new PortfolioSolver(problem) : new ProximalSolver(problem);
     return switch (solver.solveProblem()) {
       case SOLVED -> solver.getWeights();
       case INFEASIBLE ->

@@ -11,11 +11,26 @@ import java.util.Map;
  * So nothing depends on slots or on the codes of strings.
  */
 record PortfolioMembers(int[] slots, int[] groupEnds) {
+  /** The rounding of a return gives a constant one a variance of about 1e-32. */
+  private static final double MAX_NOISE_VARIANCE = 1e-20;
+
+  /** Returns the greatest variance that is noise, both by itself and beside the others. */
+  static double findNoiseVariance(double[][] rows, int[] sortedSlots) {
+    double[] variances = rows[PortfolioKernel.SPECIFIC_VARIANCE];
+    double maxVariance = 0;
+    for (int slot : sortedSlots) {
+      if (getValue(variances, slot) > maxVariance && isMember(rows, slot, 0)) {
+        maxVariance = getValue(variances, slot);
+      }
+    }
+    return MAX_NOISE_VARIANCE * Math.min(1, maxVariance);
+  }
+
   /** {@code rows} has each argument's value by slot, or its one value. */
-  static PortfolioMembers find(double[][] rows, int[] sortedSlots) {
+  static PortfolioMembers find(double[][] rows, int[] sortedSlots, double noiseVariance) {
     Map<Double, IntArrayList> slotsByGroup = new LinkedHashMap<>();
     for (int slot : sortedSlots) {
-      if (isMember(rows, slot)) {
+      if (isMember(rows, slot, noiseVariance)) {
         slotsByGroup
             .computeIfAbsent(
                 getValue(rows[PortfolioKernel.GROUP], slot) + 0.0, _ -> new IntArrayList())
@@ -43,13 +58,13 @@ record PortfolioMembers(int[] slots, int[] groupEnds) {
     return values;
   }
 
-  private static boolean isMember(double[][] rows, int slot) {
+  private static boolean isMember(double[][] rows, int slot, double noiseVariance) {
     for (double[] row : rows) {
       if (Double.isNaN(getValue(row, slot))) {
         return false;
       }
     }
-    return getValue(rows[PortfolioKernel.SPECIFIC_VARIANCE], slot) > 0
+    return getValue(rows[PortfolioKernel.SPECIFIC_VARIANCE], slot) > noiseVariance
         && getValue(rows[PortfolioKernel.COST], slot) >= 0;
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.flow.portfolio;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * Maximize the sum over the assets of {@code alpha w - curvature w² / 2 - cost |w - previous|},
@@ -29,6 +30,56 @@ record PortfolioProblem(
 
   int getGroupStart(int group) {
     return group == 0 ? 0 : groupEnds[group - 1];
+  }
+
+  /** Returns the risk columns, and then the constraints. */
+  double[][] listColumns() {
+    return Stream.concat(Stream.of(riskColumns), Stream.of(constraints)).toArray(double[][]::new);
+  }
+
+  /** Tells whether {@code weight} is neither at a bound nor held by its cost. */
+  boolean isFree(int asset, double weight) {
+    return weight > lowerBounds[asset]
+        && weight < upperBounds[asset]
+        && (weight != previousWeights[asset] || costs[asset] == 0);
+  }
+
+  /** Lists the free assets in ascending order, and returns their number. */
+  int listFreeAssets(double[] weights, int[] assets) {
+    int count = 0;
+    for (int asset = 0; asset < weights.length; asset++) {
+      assets[count] = asset;
+      count += isFree(asset, weights[asset]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  PortfolioProblem withCurvatures(double[] newCurvatures) {
+    return new PortfolioProblem(
+        alphas,
+        newCurvatures,
+        lowerBounds,
+        upperBounds,
+        previousWeights,
+        costs,
+        riskColumns,
+        constraints,
+        targets,
+        groupEnds);
+  }
+
+  PortfolioProblem withConstraints(double[][] newConstraints, double[] newTargets) {
+    return new PortfolioProblem(
+        alphas,
+        curvatures,
+        lowerBounds,
+        upperBounds,
+        previousWeights,
+        costs,
+        riskColumns,
+        newConstraints,
+        newTargets,
+        groupEnds);
   }
 
   /** Tells whether the bounds leave each asset a weight, and let each group sum to 0. */

@@ -4,20 +4,17 @@ import io.fenceline.flow.kernel.Rows;
 import java.util.stream.Stream;
 
 /**
- * Solves a {@link PortfolioProblem} by a damped Newton's method on its dual, which has a multiplier
- * for each risk column and constraint. {@link AssetWeights} solves for the groups' multipliers at
- * every trial point.
+ * The solver of language version 5, which reproduces the bytes of stored flows and can miss its
+ * constraints. {@link ProximalSolver} supersedes it.
+ *
+ * <p>It solves a {@link PortfolioProblem} by a damped Newton's method on its dual, which has a
+ * multiplier for each risk column and constraint. {@link AssetWeights} solves for the groups'
+ * multipliers at every trial point.
  *
  * <p>The net alphas are updated by each step and never recomputed, so rounding perturbs the alphas
  * and not the constraints. The result depends only on the problem. Not thread-safe.
  */
-final class PortfolioSolver {
-  enum Outcome {
-    SOLVED,
-    INFEASIBLE,
-    NOT_CONVERGED
-  }
-
+final class PortfolioSolver implements Solver {
   private static final int MAX_ITERATION_COUNT = 1_000;
   private static final int MAX_TRIAL_COUNT = 60;
 
@@ -52,9 +49,7 @@ final class PortfolioSolver {
     this.problem = problem;
     assetCount = problem.getAssetCount();
     riskCount = problem.riskColumns().length;
-    columns =
-        Stream.concat(Stream.of(problem.riskColumns()), Stream.of(problem.constraints()))
-            .toArray(double[][]::new);
+    columns = problem.listColumns();
     columnNorms = Stream.of(columns).mapToDouble(Vectors::computeNorm).toArray();
     multipliers = new double[columns.length];
     residuals = new double[columns.length];
@@ -64,12 +59,13 @@ final class PortfolioSolver {
     trial = new AssetWeights(problem);
   }
 
-  /** Returns the solution after {@link Outcome#SOLVED}. */
-  double[] getWeights() {
+  @Override
+  public double[] getWeights() {
     return current.weights;
   }
 
-  Outcome solveProblem() {
+  @Override
+  public Outcome solveProblem() {
     if (!problem.hasFeasibleBounds()) {
       return Outcome.INFEASIBLE;
     }
@@ -80,7 +76,7 @@ final class PortfolioSolver {
     double maxCharge = MAX_MULTIPLIER_RATIO * problem.estimateAlphaScale();
     double dampingFactor = INITIAL_DAMPING;
     for (int iteration = 0; iteration < MAX_ITERATION_COUNT; iteration++) {
-      int freeCount = current.listFreeAssets(freeAssets);
+      int freeCount = problem.listFreeAssets(current.weights, freeAssets);
       double error = computeResiduals(freeCount, minWeightNorm);
       if (error <= TOLERANCE) {
         return Outcome.SOLVED;

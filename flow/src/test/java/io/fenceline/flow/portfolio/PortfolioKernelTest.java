@@ -13,6 +13,7 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -40,7 +41,8 @@ class PortfolioKernelTest {
             Double.parseDouble(fields[0]),
             isLongOnly ? 1 : Double.NaN,
             !isLongOnly,
-            true);
+            true,
+            false);
     double[] weights = new double[ASSET_COUNT];
 
     kernel.computeWeights(
@@ -51,6 +53,38 @@ class PortfolioKernelTest {
           .isCloseTo(Double.parseDouble(fields[2 + asset / SAMPLE_STRIDE]), within(5e-9));
     }
     assertThat(Arrays.stream(weights).sum()).isCloseTo(isLongOnly ? 1 : 0, within(1e-10));
+  }
+
+  @Test
+  void treatsAVarianceOfRoundingNoiseAsZero() {
+    double[] weights = optimizeBesideCash(false);
+
+    assertThat(weights[0]).isNaN();
+    assertThat(Arrays.stream(weights).skip(1).sum()).isCloseTo(1, within(1e-12));
+  }
+
+  @Test
+  void reproducesTheWeightsOfRelease060ForAStoredFlow() {
+    assertThat(optimizeBesideCash(true))
+        .containsExactly(2715712.8307912247, 0.010215053763440856, 0.0, 0.016129032258064516);
+  }
+
+  private static double[] optimizeBesideCash(boolean isSuperseded) {
+    double[][] rows = {
+      {1e-4, 3e-4, -2e-4, 5e-4},
+      {1e-32, 2e-4, 3e-4, 4e-4},
+      {0},
+      {Double.MAX_VALUE},
+      {0},
+      {0},
+      {0},
+      {0, 1, 0.9, 1.2},
+      {1e-4}
+    };
+    double[] weights = new double[4];
+    new PortfolioKernel(1, 20, 1, false, true, isSuperseded)
+        .computeWeights(rows, new int[] {0, 1, 2, 3}, weights);
+    return weights;
   }
 
   static double[][] createRows(boolean isLongOnly) {

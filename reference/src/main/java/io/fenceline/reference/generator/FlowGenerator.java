@@ -340,18 +340,30 @@ public final class FlowGenerator {
   /** The problem is always feasible, and well conditioned. */
   private String generateOptimization(Supplier<String> operands) {
     Supplier<String> values = () -> "clip(%s, -2, 2)".formatted(operands.get());
+    String alpha = values.get();
+    String exposure = values.get();
+    String variance = values.get();
+    String bounds = choose("", ", lower = -0.25, upper = 0.5", ", lower = -0.125");
+    String group = generateString();
+    String neutral = values.get();
+    String constraint =
+        choose(
+            "",
+            ", budget = 0",
+            ", neutral_groups = " + group,
+            ", neutral = [%s]".formatted(neutral));
+    // A key that is no member must have no position.
+    String previous =
+        "if(is_null(%s + %s + %s + %s) or is_null(%s), 0, %s / 8)"
+            .formatted(alpha, exposure, variance, neutral, group, values.get());
     return "cs_optimize(%s, [1, %s], [0.5, 0.25, 0.25], 1 + abs(%s)%s%s%s)"
         .formatted(
-            values.get(),
-            values.get(),
-            values.get(),
-            choose("", ", lower = -0.25, upper = 0.5", ", lower = -0.125"),
-            choose(
-                "",
-                ", budget = 0",
-                ", neutral_groups = " + generateString(),
-                ", neutral = [%s]".formatted(values.get())),
-            choose("", ", cost = 0.25, previous = %s / 8".formatted(values.get())));
+            alpha,
+            exposure,
+            variance,
+            bounds,
+            constraint,
+            choose("", ", cost = 0.25, previous = " + previous));
   }
 
   private String generateArgument(Parameter parameter, Supplier<String> operands) {
