@@ -50,7 +50,7 @@ class CalendarIndependenceTest {
       List<Object> expected = listOutcomes(before, generated.catalog(), Driver.BATCH, random);
 
       for (Plan after : plansAfter) {
-        Driver driver = Driver.values()[random.nextInt(Driver.values().length)];
+        Driver driver = List.of(Driver.values()).get(random.nextInt(Driver.values().length));
         assertThat(after.getFlowId()).isEqualTo(before.getFlowId());
         assertThat(listOutcomes(after, generated.catalog(), driver, random))
             .as("version=%s, driver=%s%n%s", version, driver, generated.text())
@@ -228,7 +228,7 @@ class CalendarIndependenceTest {
     }
     // The message is "The window that ends at TIME fails".
     long failedWindow =
-        plan.getSchedule().findWindowAtOrBefore(Times.parse(failure.getMessage().split(" ")[5]));
+        plan.getSchedule().findWindowAtOrBefore(Times.parse(failure.getMessage().split(" ", -1)[5]));
     if (failedWindow > windows.start()) {
       addOutcomes(
           plan, catalog, driver, new WindowRange(windows.start(), failedWindow), random, outcomes);
