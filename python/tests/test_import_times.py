@@ -153,6 +153,23 @@ def test_update_corrects_the_past_month_ends(client, tmp_path):
     assert [end.day for end in window_ends if end.month == 1] == [31]
 
 
+def test_update_names_the_closures_that_it_backdates(client, tmp_path):
+    days = ["2012-10-01", "2012-10-26", "2012-10-29", "2012-10-31", "2012-11-01"]
+    client.add_calendar("STORM", write_sessions(tmp_path, days))
+
+    with pytest.warns(UserWarning, match="2012-10-29.*calendar close"):
+        client.update_calendar("STORM", write_sessions(tmp_path, [*days[:2], *days[3:]]))
+    assert not client.update_calendar("STORM", write_sessions(tmp_path, days))["notes"]
+    client.close_session("STORM", days[2])
+
+    frame = {"symbol": ["A"], "event_time": days[:1], "price": [1.0]}
+    client.import_frame("storm", frame, session_close="STORM", known_delay="0s")
+    client.seal_snapshot("storm")
+    flow = "input storm\ncalendar STORM\nbar 1d\noutput x = last(storm.price)\n"
+    run = client.run_flow(flow + "output left = sessions_left_in_month()")
+    assert run.to_arrow()["left"].to_pylist() == [3]
+
+
 def test_redelivered_date_keeps_its_stored_close(client, tmp_path):
     days = ["2023-03-01", "2023-03-02", "2023-03-03"]
     client.add_calendar("MOVED", write_sessions(tmp_path, days))

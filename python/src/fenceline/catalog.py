@@ -2,6 +2,7 @@
 
 import os
 import uuid
+import warnings
 from collections.abc import Iterable, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -87,7 +88,10 @@ class CatalogClient:
 
     def update_calendar(self, name: str, file: str | os.PathLike[str]) -> Json:
         """Replace a calendar's sessions from the first open to the last close of a CSV file."""
-        return self._upload_file(build_path("calendars", name, "sessions"), file, {})
+        calendar = self._upload_file(build_path("calendars", name, "sessions"), file, {})
+        for note in calendar.get("notes", ()):
+            warnings.warn(note, stacklevel=2)
+        return calendar
 
     def close_session(self, calendar: str, when: Time) -> Json:
         """Remove the sessions of a date, or close a session early at a time."""

@@ -7,6 +7,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Records;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that add, change and list calendars. */
@@ -26,12 +27,22 @@ public final class CalendarApi {
     }
   }
 
+  /** A calendar's sessions. Only the reply to an update can have {@code notes}. */
   public record CalendarSummary(
       String name,
       ContentHash calendarId,
       int sessionCount,
       Instant firstOpen,
-      Instant lastClose) {}
+      Instant lastClose,
+      List<String> notes) {
+    public CalendarSummary {
+      notes = Objects.requireNonNullElse(notes, List.of());
+    }
+
+    public CalendarSummary withNotes(List<String> value) {
+      return Records.replaceComponent(this, "notes", value);
+    }
+  }
 
   /**
    * Either of two closures.

@@ -43,14 +43,15 @@ public final class CalendarCommands {
         Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint, @Nullable String timezone)
         throws IOException {
       try (InputStream input = Files.newInputStream(file)) {
-        printStatus(
-            describeCalendar(
-                createClient()
-                    .getConnection()
-                    .upload(
-                        endpoint,
-                        new CalendarApi.CalendarName(name, timezone),
-                        input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1))));
+        CalendarSummary calendar =
+            createClient()
+                .getConnection()
+                .upload(
+                    endpoint,
+                    new CalendarApi.CalendarName(name, timezone),
+                    input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1));
+        printStatus(describeCalendar(calendar));
+        calendar.notes().forEach(note -> printStatus("Note: " + note));
       }
     }
   }

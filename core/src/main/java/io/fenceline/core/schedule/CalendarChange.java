@@ -3,9 +3,13 @@ package io.fenceline.core.schedule;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +86,21 @@ public record CalendarChange(
     return session < calendar.getSessionCount()
         ? calendar.getDate(session).toEpochDay() * Times.DAY
         : Long.MAX_VALUE;
+  }
+
+  /** Lists the dates of {@code calendar} that this change corrects to have no session. */
+  public List<LocalDate> listCorrectedClosures(Calendar calendar) {
+    Calendar changed = replaceSessions(calendar);
+    Set<LocalDate> keptDates =
+        Session.listSessions(changed.opens(), changed.closes()).stream()
+            .map(Session::getDate)
+            .collect(Collectors.toSet());
+    return Session.listSessions(calendar.opens(), calendar.closes()).stream()
+        .filter(this::correctsSession)
+        .map(Session::getDate)
+        .filter(date -> !keptDates.contains(date))
+        .distinct()
+        .toList();
   }
 
   boolean correctsSession(Session session) {

@@ -228,7 +228,8 @@ class CalendarIndependenceTest {
     }
     // The message is "The window that ends at TIME fails".
     long failedWindow =
-        plan.getSchedule().findWindowAtOrBefore(Times.parse(failure.getMessage().split(" ", -1)[5]));
+        plan.getSchedule()
+            .findWindowAtOrBefore(Times.parse(failure.getMessage().split(" ", -1)[5]));
     if (failedWindow > windows.start()) {
       addOutcomes(
           plan, catalog, driver, new WindowRange(windows.start(), failedWindow), random, outcomes);

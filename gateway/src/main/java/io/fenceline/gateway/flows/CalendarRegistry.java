@@ -134,7 +134,8 @@ public final class CalendarRegistry {
         calendar.getId(),
         calendar.getSessionCount(),
         Times.toInstant(calendar.opens()[0]),
-        Times.toInstant(calendar.getLastClose()));
+        Times.toInstant(calendar.getLastClose()),
+        List.of());
   }
 
   /** Reads a calendar, and makes each change of it that is under way repeat its checks. */

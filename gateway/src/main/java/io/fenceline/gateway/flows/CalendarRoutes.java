@@ -22,6 +22,7 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 public final class CalendarRoutes implements RouteGroup {
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
   private static final int MAX_CHANGE_COUNT = 1_000;
+  private static final int MAX_LISTED_DATE_COUNT = 20;
 
   /** A longer gap between two sessions can separate trading days. */
   private static final long MAX_BREAK_NANOS = Times.DAY / 2;
@@ -220,6 +222,7 @@ public final class CalendarRoutes implements RouteGroup {
     // Refreshes the calendar by which the runs' windows get their times.
     var _ = cluster.calendars().readChanges(changeKey);
     long usedTime = usage.findLastUsedTime(changeKey);
+    List<LocalDate> correctedDates = new ArrayList<>();
     cluster
         .calendars()
         .appendChanges(
@@ -245,14 +248,30 @@ public final class CalendarRoutes implements RouteGroup {
                         .formatted(name, MAX_CHANGE_COUNT));
               }
               long now = cluster.catalog().call(new CatalogQuery.GetLogTime());
-              return change
-                  .map(found ->
-                      List.of(isUpdate ? found.toUpdate(calendar, now) : found.withRecordTime(now)))
-                  .orElse(List.of());
+              List<CalendarChange> changes =
+                  change.stream()
+                      .map(found ->
+                          isUpdate ? found.toUpdate(calendar, now) : found.withRecordTime(now))
+                      .toList();
+              correctedDates.clear();
+              changes.forEach(each -> correctedDates.addAll(each.listCorrectedClosures(calendar)));
+              return changes;
             });
     // After the reply, no gateway has the earlier version.
     Futures.sleep(CalendarClient.MAX_AGE);
-    return registry.describeCalendar(name);
+    return registry.describeCalendar(name).withNotes(describeCorrections(correctedDates));
+  }
+
+  /** A file of sessions does not say whether a missing date was a holiday or a sudden closure. */
+  private static List<String> describeCorrections(List<LocalDate> dates) {
+    return dates.isEmpty()
+        ? List.of()
+        : List.of(
+            ("The update removes the past dates %s%s as corrections, so sessions_left_in_month() and weekly and monthly windows know of them from the start."
+                    + " If one was an unplanned closure, that looks ahead. Before any run, restore its session with another update, and record it with 'fenceline calendar close'")
+                .formatted(
+                    dates.stream().limit(MAX_LISTED_DATE_COUNT).toList(),
+                    dates.size() > MAX_LISTED_DATE_COUNT ? " and later ones" : ""));
   }
 
   /**

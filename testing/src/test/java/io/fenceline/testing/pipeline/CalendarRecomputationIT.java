@@ -32,7 +32,7 @@ class CalendarRecomputationIT {
   private static final String GROUPED_FLOW =
       """
       input futures
-      calendar %s
+      calendar GROUPS
       bar 1h
       let root = key_part(1)
       let total = cs_sum(sum(futures.price), by = root)
@@ -48,7 +48,14 @@ class CalendarRecomputationIT {
   /** NQ stops trading after 4 sessions, and CL after 11. */
   @BeforeAll
   static void importFutures() {
-    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateShards(1).start();
+    cluster =
+        TestCluster.builder()
+            .coordinators(1)
+            .stores(1)
+            .workers(1)
+            .gateShards(1)
+            .withoutFaults()
+            .start();
     pipelines = new Pipelines(cluster);
     client = cluster.getClient();
     pipelines.importRows(
@@ -62,11 +69,10 @@ class CalendarRecomputationIT {
   @Test
   void storedFlowRepeatsEachWindowUnderTheCalendarThatPublishedIt() {
     client.addCalendar("GROUPS", formatSessions(1, 20, 11));
-    String text = GROUPED_FLOW.formatted("GROUPS");
-    Run first = repeatAsVersion5(runThrough(text, 10));
+    Run first = repeatAsVersion5(runThrough(GROUPED_FLOW, 10));
     List<String> firstRows = pipelines.readRows(first.runId());
     client.updateCalendar("GROUPS", formatSessions(21, 21, 14));
-    Run current = runThrough(text, 17);
+    Run current = runThrough(GROUPED_FLOW, 17);
     pipelines.awaitEviction(first);
     assertThat(pipelines.readRows(first.runId())).isEqualTo(firstRows);
     cluster.runCli("results", "pin", first.runId()).requireOutput();
