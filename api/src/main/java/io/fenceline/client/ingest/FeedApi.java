@@ -112,6 +112,8 @@ public final class FeedApi {
   public record ProducerState(long fenceToken, long nextSequence) {}
 
   /**
+   * Asks what a feed needs to decode its rows.
+   *
    * @param withSpecs whether the response also has the dataset's stored specifications
    * @param midnight if it is given, the response says whether the dataset has other times of day
    */

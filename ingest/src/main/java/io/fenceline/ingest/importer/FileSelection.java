@@ -12,8 +12,8 @@ import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -176,7 +176,7 @@ final class FileSelection {
             .stream()
             .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
     ImportFlags flags = ImportFlags.of(request);
-    Map<Upload, ImportedFile> files = new IdentityHashMap<>();
+    Map<Upload, ImportedFile> files = new HashMap<>();
     for (int index = 0; index < uploads.size(); index++) {
       Upload upload = uploads.get(index);
       Stream<ImportedFile> otherFiles =

@@ -91,7 +91,7 @@ final class ImportSpec {
   /** Refuses the files unless each would be read by {@link #getRequest} on its own. */
   void checkFiles(List<Upload> newUploads) {
     for (Upload upload : newUploads) {
-      if (selector == null || upload == selectingUpload) {
+      if (selector == null || upload.equals(selectingUpload)) {
         continue;
       }
       Reading other = selector.selectReading(upload.file());
@@ -110,9 +110,10 @@ final class ImportSpec {
    */
   Predicate<String> selectComparedFlags(Map<String, String> earlierFlags) {
     String name = givenRequest.spec();
+    Map<String, String> givenValues = ImportFlags.of(givenRequest).valuesByName();
     return selector == null || (name != null && !isReadBy(name, SpecFlags.of(earlierFlags)))
         ? _ -> true
-        : ImportFlags.of(givenRequest).valuesByName()::containsKey;
+        : givenValues::containsKey;
   }
 
   private boolean isReadBy(String name, SpecFlags flags) {

@@ -131,8 +131,9 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
 
   /** Tells whether a flag, and not a column, gives the known times. */
   boolean hasKnownTimeRule() {
-    return Stream.of(KNOWN_AT, "known_delay", "known_time_from_filename")
-        .anyMatch(valuesByName::containsKey);
+    return hasKnownAt()
+        || valuesByName.containsKey("known_delay")
+        || valuesByName.containsKey("known_time_from_filename");
   }
 
   /** Returns null for a flag that is absent, or that restates its default. */

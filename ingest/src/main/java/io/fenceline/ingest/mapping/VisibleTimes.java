@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** The visible times of an export, which an import compares with its known times. */
@@ -28,7 +29,7 @@ public final class VisibleTimes {
     SourceColumn column = chunk.decoder().apply(index);
     int[] rows =
         IntStream.range(0, chunk.rowCount())
-            .filter(row -> column.getText(row) instanceof String text && !text.isEmpty())
+            .filter(row -> !Objects.requireNonNullElse(column.getText(row), "").isEmpty())
             .toArray();
     long[] times =
         rules

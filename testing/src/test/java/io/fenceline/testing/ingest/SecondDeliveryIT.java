@@ -133,7 +133,14 @@ class SecondDeliveryIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).stores(1).workers(0).gateways(1).start();
+    cluster =
+        TestCluster.builder()
+            .coordinators(1)
+            .stores(1)
+            .workers(0)
+            .gateways(1)
+            .withoutFaults()
+            .start();
   }
 
   @ParameterizedTest

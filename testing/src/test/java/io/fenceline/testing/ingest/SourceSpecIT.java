@@ -48,7 +48,14 @@ class SourceSpecIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).stores(1).workers(0).gateways(1).start();
+    cluster =
+        TestCluster.builder()
+            .coordinators(1)
+            .stores(1)
+            .workers(0)
+            .gateways(1)
+            .withoutFaults()
+            .start();
   }
 
   @Test
