@@ -1,5 +1,6 @@
 package io.fenceline.reference;
 
+import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.plan.Node;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -18,7 +19,7 @@ final class ReferenceStrings {
     String text = records.decodeString(codes[0]);
     return switch (call.operator().getName()) {
       case "concat" -> records.encodeString(text + records.decodeString(codes[1]));
-      case "parse_time" -> parseTime(text);
+      case "parse_time" -> parseTime(call.operator(), text);
       case "key_part" ->
           Stream.of(
                   text.splitWithDelimiters(Pattern.quote(call.options().getText("separator")), -1))
@@ -30,7 +31,19 @@ final class ReferenceStrings {
     };
   }
 
-  static double parseTime(String text) {
+  static double parseTime(OperatorDefinition operator, String text) {
+    return parseExtendedTime(
+        operator.getCanonicalName().endsWith("@5")
+            ? text
+            : text.replace(' ', 'T')
+                .replace(',', '.')
+                .replaceFirst("^(\\d{4})(\\d{2})(\\d{2})(T|$)", "$1-$2-$3$4")
+                .replaceFirst("T(\\d{2})(\\d{2})(\\d{2})", "T$1:$2:$3")
+                .replaceFirst("(T\\d{2})(\\d{2})", "$1:$2")
+                .replaceFirst("(T.*[-+]\\d{2})(\\d{2})$", "$1:$2"));
+  }
+
+  private static double parseExtendedTime(String text) {
     String time = (text.contains(":") ? text : text + "T00:00").replace(' ', 'T');
     try {
       return toSeconds(

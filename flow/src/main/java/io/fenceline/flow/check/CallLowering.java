@@ -132,7 +132,7 @@ final class CallLowering {
   private Value.Operand lowerTimeParsing(BoundCall call) {
     Argument text = call.getOperands().getFirst();
     if (text.findConstant() instanceof RecordExpression.Text(String literal)) {
-      return lowerNumber(StringLowering.parseLiteral(literal, text.position()));
+      return lowerNumber(StringLowering.parseLiteral(literal, text.position(), getVersion()));
     }
     return text.value() instanceof Value.Records
         ? RecordLowering.lowerElementwise(call)

@@ -1,6 +1,7 @@
 package io.fenceline.flow.check;
 
 import io.fenceline.flow.kernel.StringKernels;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.operator.ValueType;
@@ -47,8 +48,11 @@ record StringLowering(PlanBuilder builder) {
   }
 
   /** Returns the seconds of a literal, which unlike a value must be a valid time. */
-  static double parseLiteral(String text, Position position) {
-    double seconds = StringKernels.parseSeconds(text);
+  static double parseLiteral(String text, Position position, LanguageVersion version) {
+    double seconds =
+        version.isAtLeast(LanguageVersion.V6)
+            ? StringKernels.parseSeconds(text)
+            : StringKernels.parseExtendedSeconds(text);
     if (Double.isNaN(seconds)) {
       throw position.createError(
           "\"%s\" is not a date or time".formatted(text),

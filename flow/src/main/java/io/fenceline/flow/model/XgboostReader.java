@@ -150,14 +150,13 @@ final class XgboostReader {
 
   /** XGBoost derives names and these types from a data frame, even if it saves no categories. */
   private void checkFrameCategories(JsonNode learner) {
+    JsonNode types = learner.path("feature_types");
     if (isCategorical
         && !learner.path("feature_names").isEmpty()
-        && learner
-            .path("feature_types")
-            .valueStream()
-            .anyMatch(type -> type.asString().matches("float|int|i"))) {
+        && (types.valueStream().anyMatch(type -> type.asString().matches("float|int|i"))
+            || types.valueStream().allMatch(type -> type.asString().equals("c")))) {
       throw new IllegalArgumentException(
-          "its feature_types are those of a data frame with a category column, whose codes the file does not record. Train it on the codes that the flow passes, with feature_types of only 'q' and 'c'. If it was trained on those codes, set booster.feature_types to such a list, and save it again");
+          "its feature_types are those of a data frame with a category column, whose codes the file does not record. Train it on the codes that the flow passes, with feature_types of only 'q' and 'c'. If it was trained on those codes, set booster.feature_types to such a list, or booster.feature_names to None if all are 'c', and save it again");
     }
   }
 

@@ -25,11 +25,8 @@ final class SpecialOperators {
                   Parameter.of("a", Parameter.Kind.STRING),
                   Parameter.of("b", Parameter.Kind.STRING))
               .kernel(_ -> StringKernels.CONCATENATION),
-          define(
-                  "parse_time",
-                  "The [time](language.md#times) of an ISO 8601 date or timestamp, per bar or per record; null for any other string.")
-              .since(LanguageVersion.V5)
-              .parameters(Parameter.of("text", Parameter.Kind.STRING))
+          defineTimeParser()
+              .since(LanguageVersion.V6)
               .kernel(_ -> StringKernels.TIME_PARSER),
           define("bar_end", "The [time](language.md#times) at which the bar ends.")
               .since(LanguageVersion.V5)
@@ -99,6 +96,13 @@ final class SpecialOperators {
               .parameters(Parameter.of("model", Parameter.Kind.INPUT), Parameter.REGRESSORS));
 
   private SpecialOperators() {}
+
+  static OperatorDefinition.Builder defineTimeParser() {
+    return define(
+            "parse_time",
+            "The [time](language.md#times) of an ISO 8601 date or timestamp, per bar or per record; null for any other string.")
+        .parameters(Parameter.of("text", Parameter.Kind.STRING));
+  }
 
   private static OperatorDefinition.Builder define(String name, String description) {
     return OperatorDefinition.define(Family.SPECIAL, name, description);

@@ -4,6 +4,7 @@ import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.StringKernels;
 import io.fenceline.flow.kernel.WeightedRegressions;
 import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.Lookback;
@@ -31,6 +32,9 @@ final class SupersededOperators {
           TimeSeriesOperators.defineForecast(Family.PANEL, "panel_forecast", "Sums in key order.")
               .kernel(_ -> PanelKernel.ORDERED_SUMS)
               .typing(TypingRule.ANY_REGRESSOR),
+          SpecialOperators.defineTimeParser()
+              .since(LanguageVersion.V5)
+              .kernel(_ -> StringKernels.EXTENDED_TIME_PARSER),
           CrossSectionOperators.defineOptimizer()
               .since(LanguageVersion.V5)
               .kernel(options -> PortfolioKernel.of(options, true)),

@@ -58,7 +58,11 @@ class TreeModelTest {
     assertThat(expected.predictions()).hasSize(modelCount);
 
     for (var entry : expected.predictions().entrySet()) {
-      TreeModel model = parseText(readFile(entry.getKey()));
+      // With its names, a file of only categories could have been trained on other codes.
+      String types = "\"feature_types\":[\"c\",\"c\",\"c\"]";
+      String names = "\"feature_names\":[\"a\",\"b\",\"c\"],";
+      TreeModel model =
+          parseText(readFile(entry.getKey()).replace(names + types, "\"feature_names\":[]," + types));
       double[] actual = scoreRows(model, columns);
 
       // XGBoost sums its trees in float32.
@@ -199,6 +203,8 @@ class TreeModelTest {
     assertThat(parseText(text).featureNames()).hasSize(3);
     assertThatThrownBy(() -> parseText(text.replace("\"q\"", "\"float\"")))
         .hasMessageContaining("whose codes the file does not record");
+    assertThatThrownBy(() -> parseText(readFile("xgboost_category_frame.json")))
+        .hasMessageContainingAll("whose codes the file does not record", "feature_names to None");
   }
 
   @Test
