@@ -138,7 +138,9 @@ final class ReferenceRecords {
         case RecordExpression.Elementwise(var operator, var arguments)
             when operator.getName().equals("parse_time") -> {
           double code = evaluateExpression(arguments.getFirst(), input, record);
-          yield Double.isNaN(code) ? code : ReferenceStrings.parseTime(operator, decodeString(code));
+          yield Double.isNaN(code)
+              ? code
+              : ReferenceStrings.parseTime(operator, decodeString(code));
         }
         case RecordExpression.Elementwise call ->
             ReferenceElementwise.evaluateCall(

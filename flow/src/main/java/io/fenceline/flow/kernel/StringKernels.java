@@ -17,11 +17,13 @@ public final class StringKernels {
   public static final StringKernel TIME_PARSER = (text, _, _) -> parseSeconds(text);
 
   /** That of language version 5. */
-  public static final StringKernel EXTENDED_TIME_PARSER = (text, _, _) -> parseExtendedSeconds(text);
+  public static final StringKernel EXTENDED_TIME_PARSER =
+      (text, _, _) -> parseExtendedSeconds(text);
 
   private static final Pattern BASIC_DATE = Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)(?=$|[T ])");
   private static final Pattern BASIC_TIME = Pattern.compile("(?<=[T ])(\\d\\d)(\\d\\d)(\\d\\d)?");
-  private static final Pattern BASIC_OFFSET = Pattern.compile("([T ][\\d:.,]{1,18}[-+]\\d\\d)(\\d\\d)$");
+  private static final Pattern BASIC_OFFSET =
+      Pattern.compile("([T ][\\d:.,]{1,18}[-+]\\d\\d)(\\d\\d)$");
 
   private static final DateTimeFormatter TIME_FORMAT =
       new DateTimeFormatterBuilder()

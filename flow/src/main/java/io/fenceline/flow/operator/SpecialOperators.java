@@ -25,9 +25,7 @@ final class SpecialOperators {
                   Parameter.of("a", Parameter.Kind.STRING),
                   Parameter.of("b", Parameter.Kind.STRING))
               .kernel(_ -> StringKernels.CONCATENATION),
-          defineTimeParser()
-              .since(LanguageVersion.V6)
-              .kernel(_ -> StringKernels.TIME_PARSER),
+          defineTimeParser().since(LanguageVersion.V6).kernel(_ -> StringKernels.TIME_PARSER),
           define("bar_end", "The [time](language.md#times) at which the bar ends.")
               .since(LanguageVersion.V5)
               .typing(TypingRule.GLOBAL),

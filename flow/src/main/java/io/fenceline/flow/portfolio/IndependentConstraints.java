@@ -38,7 +38,7 @@ final class IndependentConstraints {
       centerGroups(problem, columns[pivot]);
       basis.forEach(earlier -> subtractProjection(columns, targets, pivot, earlier));
       normalizeConstraint(columns, targets, pivot);
-      remaining.remove(pivot);
+      remaining.remove(/* element */ pivot);
       basis.add(pivot);
       remaining.forEach(index -> subtractProjection(columns, targets, index, pivot));
     }

@@ -62,7 +62,8 @@ class TreeModelTest {
       String types = "\"feature_types\":[\"c\",\"c\",\"c\"]";
       String names = "\"feature_names\":[\"a\",\"b\",\"c\"],";
       TreeModel model =
-          parseText(readFile(entry.getKey()).replace(names + types, "\"feature_names\":[]," + types));
+          parseText(
+              readFile(entry.getKey()).replace(names + types, "\"feature_names\":[]," + types));
       double[] actual = scoreRows(model, columns);
 
       // XGBoost sums its trees in float32.
