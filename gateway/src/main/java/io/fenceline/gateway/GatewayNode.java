@@ -131,7 +131,7 @@ public final class GatewayNode implements AutoCloseable {
     var results =
         new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews, urls);
     routeGroups.add(results);
-    routeGroups.add(new RetentionRoutes(cluster, flowRegistry, guard));
+    routeGroups.add(new RetentionRoutes(cluster, flowRegistry, guard, usage));
     routeGroups.add(new SinkRoutes(cluster, results.getSubscriptions()));
   }
 

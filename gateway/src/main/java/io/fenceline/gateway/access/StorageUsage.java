@@ -42,7 +42,11 @@ public final class StorageUsage implements RouteGroup {
   public long getRemainingByteCount(String user, Quota quota) {
     return quota.maxStoredBytes() == null
         ? Long.MAX_VALUE
-        : Math.max(0, quota.maxStoredBytes() - countBytes(readUsage(), user));
+        : Math.max(0, quota.maxStoredBytes() - countStoredBytes(user));
+  }
+
+  public long countStoredBytes(String user) {
+    return countBytes(readUsage(), user);
   }
 
   /** Refuses an import that would take the dataset's owner, or its creator, over their quota. */

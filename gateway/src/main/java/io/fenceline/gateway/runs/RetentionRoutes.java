@@ -5,6 +5,7 @@ import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
@@ -21,11 +22,14 @@ public final class RetentionRoutes implements RouteGroup {
 
   private final ClusterClients cluster;
   private final DatasetGuard guard;
+  private final PinAdmission pins;
   private final PeriodicTask evictions;
 
-  public RetentionRoutes(ClusterClients cluster, FlowRegistry registry, DatasetGuard guard) {
+  public RetentionRoutes(
+      ClusterClients cluster, FlowRegistry registry, DatasetGuard guard, StorageUsage usage) {
     this.cluster = cluster;
     this.guard = guard;
+    pins = new PinAdmission(cluster.gate(), usage);
     evictions =
         PeriodicTask.start(
             "result-eviction",
@@ -49,6 +53,11 @@ public final class RetentionRoutes implements RouteGroup {
     call.getPrincipal().checkOwnerOrAdmin(run.owner(), "Run " + run.runId());
     guard.checkResultReader(call, () -> gate.getRunSpec(run.runId()));
     Previews.checkNotPreview(run);
+    return pins.pinWithinQuota(run, () -> pinWindows(run));
+  }
+
+  private RunApi.PinResult pinWindows(RunStatus run) {
+    GateClient gate = cluster.gate();
     cluster
         .node()
         .getGroupClient()

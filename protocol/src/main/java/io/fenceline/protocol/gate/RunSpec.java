@@ -147,9 +147,9 @@ public record RunSpec(
     return createCopy(flow, recompute, nanos, hasByteQuota);
   }
 
-  /** No quota stalls or ends a stream, so one is returned as it is. */
+  /** No quota stalls or ends a live run, so one is returned as it is. */
   public RunSpec withByteQuota(boolean hasQuota) {
-    return createCopy(flow, recompute, retentionNanos, hasQuota && !isStream());
+    return createCopy(flow, recompute, retentionNanos, hasQuota && mode != RunMode.LIVE);
   }
 
   private RunSpec createCopy(

@@ -2,6 +2,7 @@ package io.fenceline.worker.session;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.gate.Assignment;
@@ -9,6 +10,7 @@ import io.fenceline.protocol.gate.ByteReservation;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,25 @@ import org.slf4j.LoggerFactory;
  */
 record ByteQuotaClient(NodeContext context) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ByteQuotaClient.class);
+
+  /** Calls {@code commit}, unless the quota has no room for {@code byteCount}. */
+  void commitIfWithinQuota(Assignment assignment, long byteCount, Runnable commit) {
+    var isAdmitted = new AtomicBoolean();
+    try {
+      commitWithinQuota(
+          assignment,
+          byteCount,
+          () -> {
+            isAdmitted.set(true);
+            commit.run();
+            return Ack.INSTANCE;
+          });
+    } catch (FencelineException e) {
+      if (isAdmitted.get() || e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+    }
+  }
 
   /** Calls {@code commit}, or fails with {@code LIMIT_EXCEEDED}. */
   <R> R commitWithinQuota(Assignment assignment, long byteCount, Supplier<R> commit) {

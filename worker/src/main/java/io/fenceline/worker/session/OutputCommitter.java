@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutputCommitter {
   private static final int MAX_CHECKPOINT_COUNT = 64;
+  private static final long CHECKPOINT_QUOTA_FACTOR = 4;
 
   private final Assignment assignment;
   private final AttemptLease lease;
@@ -188,8 +189,20 @@ final class OutputCommitter {
     }
   }
 
-  /** All parts must be committed, because a lease commits its blobs in order. */
+  /**
+   * All parts must be committed, because a lease commits its blobs in order. A checkpoint only
+   * saves time, so one that would take much of the owner's remaining quota is left out.
+   */
   void commitCheckpoint(long window, byte[] checkpoint) {
+    services
+        .byteQuotas()
+        .commitIfWithinQuota(
+            assignment,
+            CHECKPOINT_QUOTA_FACTOR * checkpoint.length,
+            () -> writeCheckpoint(window, checkpoint));
+  }
+
+  private void writeCheckpoint(long window, byte[] checkpoint) {
     writer.commitBlobs(
         List.of(writer.stageBlob(checkpoint)),
         blobs ->

@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.engine.state.Checkpoint;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.session.TaskAttempt;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -34,12 +35,14 @@ final class CheckpointWriter {
   }
 
   boolean isDue(boolean isLastWindow) {
+    RunSpec run = attempt.getAssignment().run();
+    // The last checkpoint serves only later runs, and would count toward the quota after the
+    // expiry.
+    boolean keepsLastCheckpoint = !run.hasByteQuota() || run.retentionNanos() == null;
     return isEnabled
-        && (isLastWindow
+        && ((isLastWindow && keepsLastCheckpoint)
             || System.nanoTime() - lastNanos
-                >= (attempt.getAssignment().run().isStream()
-                    ? STREAM_INTERVAL_NANOS
-                    : INTERVAL_NANOS));
+                >= (run.isStream() ? STREAM_INTERVAL_NANOS : INTERVAL_NANOS));
   }
 
   void commitCheckpoint() {

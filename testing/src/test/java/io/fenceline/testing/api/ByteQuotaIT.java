@@ -1,0 +1,103 @@
+package io.fenceline.testing.api;
+
+import static io.fenceline.testing.api.ApiCluster.assertFailure;
+import static io.fenceline.testing.api.ApiCluster.runCliAs;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoints, paced replays and pins count toward {@code max_stored_bytes}, as batch runs do. */
+class ByteQuotaIT {
+  private static final int KEY_COUNT = 2_000;
+  private static final String DAILY =
+      "input prices\nbar 1d\noutput x = log(last(prices.price) + %d)";
+
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void importPrices() {
+    cluster = ApiCluster.createSmallCluster().start();
+    var random = new SplittableRandom(1);
+    var rows = new StringBuilder("symbol,event_time,known_time,price\n");
+    for (int index = 0; index < 5 * KEY_COUNT; index++) {
+      rows.append(
+          "K%d,2024-01-0%dT00:00Z,2024-01-0%2$dT00:00Z,%s\n"
+              .formatted(index % KEY_COUNT, 1 + index / KEY_COUNT, random.nextDouble()));
+    }
+    cluster
+        .runCli("import", "prices", cluster.writeFile("rows.csv", rows.toString()))
+        .requireOutput();
+    cluster.runCli("snapshot", "seal", "prices").requireOutput();
+  }
+
+  @Test
+  void checkpointsLeaveRoomForResults() {
+    Path user = addUser("carl", 100_000);
+    Path flow =
+        cluster.writeFile(
+            "state.flow",
+            """
+            param k = 1
+            input prices
+            bar 1d
+            start 2023-12-31
+            state s = coalesce(prior(s), 0) * 0.9 + k * log(last(prices.price))
+            output x = cs_mean(s)
+            """);
+
+    runCliAs(user, "run", flow, "--sweep=k=1:10:1").requireOutput();
+
+    assertThat(getResultBytes(user)).isLessThan(100_000);
+  }
+
+  @Test
+  void pacedReplayFailsAtTheQuota() {
+    Path user = addUser("rita", 40_000);
+    Path flow = cluster.writeFile("paced.flow", DAILY.formatted(100));
+    // The trial's windows are empty, so the estimate admits the replay.
+    runCliAs(user, "run", flow, "--from=2023-12-20", "--to=2023-12-21").requireOutput();
+
+    assertFailure(
+        runCliAs(user, "replay", flow, "--speed=1000000"), 1, "LIMIT_EXCEEDED", "max_stored_bytes");
+    assertThat(getResultBytes(user)).isLessThanOrEqualTo(40_000);
+  }
+
+  @Test
+  void refusesAPinThatDoesNotFit() {
+    Path user = addUser("paula", 120_000);
+    List<String> runIds = new ArrayList<>();
+    for (int offset = 1; offset <= 2; offset++) {
+      Path flow = cluster.writeFile("pinned.flow", DAILY.formatted(offset));
+      runIds.add(runCliAs(user, "run", flow, "--retain=1s").requireOutput());
+      await().atMost(Duration.ofMinutes(1)).until(() -> getResultBytes(user) == 0);
+    }
+
+    runCliAs(user, "results", "pin", runIds.getFirst()).requireOutput();
+
+    assertFailure(runCliAs(user, "results", "pin", runIds.getLast()), 1, "QUOTA_EXCEEDED");
+    runCliAs(user, "results", "get", runIds.getLast()).requireOutput();
+    assertFailure(runCliAs(user, "results", "pin", runIds.getLast()), 1, "QUOTA_EXCEEDED");
+    await().atMost(Duration.ofMinutes(1)).until(() -> getResultBytes(user) <= 120_000);
+  }
+
+  private static Path addUser(String name, long maxByteCount) {
+    return ApiCluster.addUser(cluster, name, "analyst", "--max-stored-bytes=" + maxByteCount);
+  }
+
+  private static long getResultBytes(Path user) {
+    return runCliAs(user, "user", "usage", "--json")
+        .requireJson()
+        .get(0)
+        .get("result_bytes")
+        .asLong();
+  }
+}
