@@ -20,7 +20,19 @@ import java.util.stream.Stream;
 /** Lists the recorded changes. */
 public final class AuditRoutes implements RouteGroup {
   private static final Set<String> DATASET_ACTIONS =
-      Set.of("import", "feed", "seal", "open", "hold", "revert", "grant", "model");
+      Set.of(
+          "import",
+          "feed",
+          "seal",
+          "open",
+          "close",
+          "hold",
+          "revert",
+          "grant",
+          "model",
+          "kafka add",
+          "kafka resume",
+          "kafka remove");
 
   private final CatalogClient catalog;
 

@@ -15,6 +15,7 @@ import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +43,15 @@ public final class RevisionChecks {
     keyCheck = new KeySpellingCheck(context);
     legacyRows = new LegacyRowRegistry(context);
     keptValues = new KeptValueCheck(context);
+  }
+
+  /** Shares the caches of {@code other}, and waits up to {@code loadTimeout} for each segment. */
+  public RevisionChecks(RevisionChecks other, Duration loadTimeout) {
+    context = other.context;
+    reader = new StoredRecordReader(other.reader, loadTimeout);
+    keyCheck = other.keyCheck;
+    legacyRows = other.legacyRows;
+    keptValues = other.keptValues;
   }
 
   public KeySpellingCheck getKeyCheck() {

@@ -42,16 +42,26 @@ final class StoredRecordReader {
   }
 
   private final Function<SegmentRef, RecordIndex> loader;
-  private final AsyncCache<SegmentRef, RecordIndex> segments =
-      HeapCaches.buildAsyncCache(
-          MemoryUse.STORED_RECORDS,
-          Caffeine.newBuilder()
-              .weigher((SegmentRef _, RecordIndex index) ->
-                  SEGMENT_OVERHEAD_BYTE_COUNT + index.getByteCount())
-              .executor(Thread::startVirtualThread));
+  private final AsyncCache<SegmentRef, RecordIndex> segments;
+  private final Duration loadTimeout;
 
   StoredRecordReader(Function<SegmentRef, RecordIndex> loader) {
     this.loader = loader;
+    loadTimeout = LOAD_TIMEOUT;
+    segments =
+        HeapCaches.buildAsyncCache(
+            MemoryUse.STORED_RECORDS,
+            Caffeine.newBuilder()
+                .weigher((SegmentRef _, RecordIndex index) ->
+                    SEGMENT_OVERHEAD_BYTE_COUNT + index.getByteCount())
+                .executor(Thread::startVirtualThread));
+  }
+
+  /** Shares the cache of {@code other}. */
+  StoredRecordReader(StoredRecordReader other, Duration loadTimeout) {
+    loader = other.loader;
+    segments = other.segments;
+    this.loadTimeout = loadTimeout;
   }
 
   /** Returns an error of {@code check}. Starts again if a compaction retires a segment. */
@@ -136,10 +146,10 @@ final class StoredRecordReader {
 
   private RecordIndex loadSegment(SegmentRef reference) {
     CompletableFuture<RecordIndex> load = segments.get(reference, loader);
-    String cause = "no store or bucket returned it in %d s".formatted(LOAD_TIMEOUT.toSeconds());
+    String cause = "no store or bucket returned it in %d s".formatted(loadTimeout.toSeconds());
     Futures.await(
         load.handle((_, _) -> true)
-            .completeOnTimeout(false, LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+            .completeOnTimeout(false, loadTimeout.toMillis(), TimeUnit.MILLISECONDS));
     try {
       if (load.isDone()) {
         return Futures.await(load);

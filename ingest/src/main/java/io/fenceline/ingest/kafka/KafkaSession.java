@@ -152,9 +152,7 @@ final class KafkaSession {
       Map<TopicPartition, OffsetAndMetadata> endPositions,
       List<ConsumerRecord<byte[], byte[]>> pollRecords) {
     // Skipped records commit nothing that would renew the lease.
-    if (System.nanoTime() - renewalNanos > RENEWAL_INTERVAL_NANOS) {
-      renewLease();
-    }
+    renewLeaseIfDue();
     boolean hasSkippedRecord =
         skippedRecord.isPresent() && records.stream().anyMatch(skippedRecord.get()::isRecord);
     if (records.size() > 1
@@ -272,6 +270,12 @@ final class KafkaSession {
     appendRecords(records.subList(firstHalf.size(), records.size()), endPositions, pollRecords);
   }
 
+  private void renewLeaseIfDue() {
+    if (System.nanoTime() - renewalNanos > RENEWAL_INTERVAL_NANOS) {
+      renewLease();
+    }
+  }
+
   private void renewLease() {
     producer = registry.acquireLease(source, producer.sessionId(), true);
     position.checkSequence(producer);
@@ -280,6 +284,8 @@ final class KafkaSession {
 
   private void commitBatch(
       String firstRecordName, FeedAppender.DecodedBatch batch, KafkaCheckpoint next) {
+    // The checks can outlast the lease, which its session then gets again.
+    renewLeaseIfDue();
     var lease =
         new FeedApi.ProducerLease(
             source.dataset(), producer.producerId(), producer.lease().fenceToken());

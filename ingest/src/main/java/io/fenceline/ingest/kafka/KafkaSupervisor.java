@@ -24,6 +24,9 @@ public final class KafkaSupervisor implements AutoCloseable {
    */
   private static final Duration REPEATED_FAILURE_DELAY = Duration.ofSeconds(30);
 
+  /** No client waits for a source, and a retry would start its check from the first segment. */
+  private static final Duration SEGMENT_LOAD_TIMEOUT = Duration.ofSeconds(30);
+
   private final IngestContext context;
   private final RevisionChecks revisionChecks;
   private final KafkaRegistry registry;
@@ -33,7 +36,7 @@ public final class KafkaSupervisor implements AutoCloseable {
   private volatile int sourceCount;
 
   public KafkaSupervisor(IngestContext context, RevisionChecks revisionChecks) {
-    this.revisionChecks = revisionChecks;
+    this.revisionChecks = new RevisionChecks(revisionChecks, SEGMENT_LOAD_TIMEOUT);
     this.context = context;
     registry = new KafkaRegistry(context.catalog());
     assignments =

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,17 @@ class StoredRecordReaderTest {
         .hasMessageContainingAll("bucket", "all the dataset's columns");
     load.complete(segment);
     assertThat(findError(reader, manifest)).isEqualTo("compared");
+  }
+
+  @Test
+  void waitsForASlowSegmentWithinItsOwnTimeout() {
+    var slowLoad =
+        CompletableFuture.supplyAsync(
+            () -> segment, CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS));
+    var reader =
+        new StoredRecordReader(new StoredRecordReader(_ -> slowLoad.join()), Duration.ofMinutes(1));
+
+    assertThat(findError(reader, () -> List.of(createReference(0)))).isEqualTo("compared");
   }
 
   private String findError(StoredRecordReader reader, Supplier<List<SegmentRef>> listSegments) {

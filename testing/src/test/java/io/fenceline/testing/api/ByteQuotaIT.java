@@ -72,6 +72,17 @@ class ByteQuotaIT {
   }
 
   @Test
+  void recomputationReservesOnlyItsNewWindows() {
+    Path user = addUser("nina", 100_000);
+    Path flow = cluster.writeFile("repeated.flow", DAILY.formatted(200));
+    runCliAs(user, "run", flow, "--to=2024-01-04").requireOutput();
+
+    runCliAs(user, "run", flow, "--recompute").requireOutput();
+
+    assertThat(getResultBytes(user)).isBetween(60_000L, 100_000L);
+  }
+
+  @Test
   void refusesAPinThatDoesNotFit() {
     Path user = addUser("paula", 120_000);
     List<String> runIds = new ArrayList<>();

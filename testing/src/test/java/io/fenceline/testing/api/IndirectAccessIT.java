@@ -77,6 +77,17 @@ class IndirectAccessIT {
   }
 
   @Test
+  void ownerSeesWhoClosedTheDataset() {
+    runCliAs(alice, "import", "closed", writeRows(1)).requireOutput();
+    runCliAs(alice, "dataset", "open", "closed").requireOutput();
+
+    cluster.runCli("dataset", "close", "closed").requireOutput();
+
+    assertThat(runCliAs(alice, "audit", "closed", "--action=close").requireOutput())
+        .contains("admin");
+  }
+
+  @Test
   void retryOfAStoppedStreamMovesNoFrontier() {
     runCliAs(alice, "import", "stopped", writeRows(1)).requireOutput();
     String runId = runCliAs(alice, "live", "start", writeLiveFlow("stopped")).requireOutput();

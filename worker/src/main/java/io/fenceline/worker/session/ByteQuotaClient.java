@@ -11,6 +11,7 @@ import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ record ByteQuotaClient(NodeContext context) {
     try {
       commitWithinQuota(
           assignment,
-          byteCount,
+          () -> byteCount,
           () -> {
             isAdmitted.set(true);
             commit.run();
@@ -42,13 +43,14 @@ record ByteQuotaClient(NodeContext context) {
   }
 
   /** Calls {@code commit}, or fails with {@code LIMIT_EXCEEDED}. */
-  <R> R commitWithinQuota(Assignment assignment, long byteCount, Supplier<R> commit) {
+  <R> R commitWithinQuota(Assignment assignment, LongSupplier countBytes, Supplier<R> commit) {
     String owner = assignment.run().owner();
     Optional<NodeInfo> gateway =
         assignment.run().hasByteQuota() ? Rendezvous.findGateway(context, owner) : Optional.empty();
     if (gateway.isEmpty()) {
       return commit.get();
     }
+    long byteCount = countBytes.getAsLong();
     Address address = gateway.get().address();
     try {
       context

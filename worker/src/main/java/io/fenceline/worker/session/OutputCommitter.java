@@ -246,8 +246,32 @@ final class OutputCommitter {
                 .byteQuotas()
                 .commitWithinQuota(
                     assignment,
-                    blobs.stream().mapToLong(StagedBlob::byteCount).sum(),
+                    () -> countNewBytes(blobs),
                     () -> sendCommit(blobs, evaluatedNanos)));
+  }
+
+  /** The gate charges each blob in proportion to its windows that are not stored yet. */
+  private long countNewBytes(List<StagedBlob> blobs) {
+    List<WindowRange> storedRanges =
+        services
+            .gateClient()
+            .streamPublications(assignment.run().flow().flowId(), parts.getWindows())
+            .filter(publication -> !publication.isEvicted())
+            .map(Publication::windows)
+            .toList();
+    long byteCount = 0;
+    for (int index = 0; index < blobs.size(); index++) {
+      WindowRange windows = parts.listParts().get(index).windows();
+      double storedCount =
+          storedRanges.stream()
+              .mapToLong(stored -> stored.intersect(windows).getWindowCount())
+              .sum();
+      byteCount +=
+          (long)
+              Math.ceil(
+                  blobs.get(index).byteCount() * (1 - storedCount / windows.getWindowCount()));
+    }
+    return byteCount;
   }
 
   private List<StagedBlob> finishStaging() {
