@@ -12,7 +12,6 @@ import io.fenceline.protocol.catalog.RegistryEntry;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record SinkRegistry(CatalogClient catalog) {
   private static final String SINKS = "kafka-sinks";
   private static final String PROGRESS = "kafka-sink-progress";
-  private static final String CATALOG_ID = "kafka-sink-catalog";
+  private static final String SESSIONS = "kafka-sink-sessions";
 
   /**
    * What a sink's gateway last reported. It outlasts the sink, as the cursor in Kafka does.
@@ -39,7 +38,13 @@ public record SinkRegistry(CatalogClient catalog) {
     }
   }
 
-  private record CatalogId(String id) {}
+  /**
+   * The sessions that can have written a sink's cursor. A session stores its id before it writes,
+   * so a cursor with another id comes from another catalog.
+   */
+  record Sessions(List<String> ids, long entryVersion) {}
+
+  private record StoredSessions(List<String> ids) {}
 
   /** Returns the warnings of the cluster's status, which every reader sees. */
   public List<String> listWarnings() {
@@ -95,18 +100,20 @@ public record SinkRegistry(CatalogClient catalog) {
         progress.error());
   }
 
-  /**
-   * Returns the random id of this catalog. A restore keeps it, and a rebuilt cluster has another.
-   */
-  String readCatalogId() {
-    while (true) {
-      Optional<RegistryEntry> entry = catalog.findEntry(CATALOG_ID, "id");
-      if (entry.isPresent()) {
-        return VersionedRecords.decode(entry.get().value(), CatalogId.class).id();
-      }
-      VersionedRecords.putIfAbsent(
-          catalog, CATALOG_ID, "id", new CatalogId(UUID.randomUUID().toString()));
-    }
+  Sessions readSessions(KafkaSink sink) {
+    Optional<RegistryEntry> entry = catalog.findEntry(SESSIONS, getProgressKey(sink));
+    return new Sessions(
+        entry
+            .map(each -> VersionedRecords.decode(each.value(), StoredSessions.class).ids())
+            .orElse(List.of()),
+        getVersion(entry));
+  }
+
+  /** Fails with {@code SEQUENCE_CONFLICT} if the sessions have changed since {@code previous}. */
+  void replaceSessions(KafkaSink sink, Sessions previous, List<String> ids) {
+    catalog.call(
+        VersionedRecords.createPut(
+            SESSIONS, getProgressKey(sink), new StoredSessions(ids), previous.entryVersion()));
   }
 
   boolean hasProgress(KafkaSink sink) {

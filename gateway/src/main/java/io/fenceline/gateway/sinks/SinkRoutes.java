@@ -20,7 +20,13 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.results.Subscriptions;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -137,34 +143,46 @@ public final class SinkRoutes implements RouteGroup {
             name,
             current -> {
               StoredSink changed = change.apply(current);
-              Optional.ofNullable(changed).ifPresent(this::checkTopic);
+              if (changed != null) {
+                checkTopic(changed, current != null && current.findCopyReason(node).isPresent());
+              }
               return changed;
             });
     previous.filter(other -> !other.sink().equals(stored.sink())).ifPresent(this::fenceWriter);
     return registry.readStatus(stored);
   }
 
-  private void checkTopic(StoredSink stored) {
+  /**
+   * With {@code continuesOriginal}, the cursor of the copied or restored cluster becomes its own.
+   */
+  private void checkTopic(StoredSink stored, boolean continuesOriginal) {
     try (var topic = new SinkTopic(stored.sink())) {
       topic.checkTopicExists();
       Instant recordedEnd = registry.findRecordedEnd(stored.sink());
       StoredSink.Cursor cursor = topic.readCursor();
-      if (cursor != null && cursor.catalogId() == null && !registry.hasProgress(stored.sink())) {
+      if (cursor != null && cursor.sessionId() == null && !registry.hasProgress(stored.sink())) {
         // Release 0.6.0 wrote it, but not in this cluster.
         cursor = new StoredSink.Cursor(cursor.source(), cursor.windowEnd(), "");
       }
-      stored.resolveStart(cursor, recordedEnd, registry.readCatalogId());
+      // The cursor is read first, because a session stores its id before it writes.
+      SinkRegistry.Sessions sessions = registry.readSessions(stored.sink());
+      List<String> ids = new ArrayList<>(sessions.ids());
+      if (continuesOriginal && cursor != null && cursor.sessionId() != null) {
+        ids.add(cursor.sessionId());
+        registry.replaceSessions(stored.sink(), sessions, ids);
+      }
+      stored.resolveStart(cursor, recordedEnd, ids);
     } catch (KafkaException e) {
       throw SinkTopic.createError(stored.sink(), e);
     }
   }
 
   /**
-   * Keeps the gateway of a replaced revision from committing, also if it is paused. After a
-   * restore, the writer would be the original cluster's.
+   * Keeps the gateway of a replaced revision from committing, also if it is paused. In a copy or
+   * after a restore, the writer would be the original cluster's.
    */
   private void fenceWriter(StoredSink replaced) {
-    if (replaced.historyId() != readHistoryId(node)) {
+    if (replaced.findCopyReason(node).isPresent()) {
       return;
     }
     try (var topic = new SinkTopic(replaced.sink())) {
@@ -175,7 +193,13 @@ public final class SinkRoutes implements RouteGroup {
   }
 
   private StoredSink createRevision(KafkaSink sink, @Nullable Instant defaultAfter) {
-    return new StoredSink(sink, defaultAfter, readHistoryId(node), CatalogClient.createRequestId());
+    Map<String, String> directories = new HashMap<>();
+    node.getGroupClient()
+        .call(new ListNodes(NodeRole.GATEWAY))
+        .forEach(gateway ->
+            directories.put(gateway.node().nodeId().name(), gateway.node().dataDirectory()));
+    return new StoredSink(
+        sink, defaultAfter, readHistoryId(node), CatalogClient.createRequestId(), directories);
   }
 
   private static KafkaSink keepAfter(KafkaSink sink, @Nullable Instant earlierAfter) {

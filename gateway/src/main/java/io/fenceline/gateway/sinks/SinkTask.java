@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -165,28 +166,37 @@ final class SinkTask implements AutoCloseable {
     }
 
     void writeWindows() {
-      if (stored.historyId() != SinkRoutes.readHistoryId(node)) {
-        throw new FencelineException(
-            ErrorCode.INVALID_STATE,
-            "The cluster was restored from a backup. Once the original cluster no longer writes to the topic, run: fenceline sink resume "
-                + sink.name());
-      }
+      stored
+          .findCopyReason(node)
+          .ifPresent(reason -> {
+            throw new FencelineException(
+                ErrorCode.INVALID_STATE,
+                "%s. Once the original cluster no longer writes to the topic, run: fenceline sink resume %s"
+                    .formatted(reason, sink.name()));
+          });
       try (var topic = new SinkTopic(sink)) {
         topic.checkTopicExists();
+        // If another session starts after this read, replacing the sessions fails.
+        SinkRegistry.Sessions earlierSessions = registry.readSessions(sink);
         topic.fenceOtherWriters();
         // A gateway that was paused before the fence has now fenced its successor, and must yield.
         hasLostLease = hasLostLease || !isCurrentWriter();
         recheckAccess();
         Instant recordedEnd = registry.findRecordedEnd(sink);
         StoredSink.Cursor cursor = topic.readCursor();
-        String catalogId = registry.readCatalogId();
-        Instant start = stored.resolveStart(cursor, recordedEnd, catalogId);
+        Instant start = stored.resolveStart(cursor, recordedEnd, earlierSessions.ids());
+        String sessionId = UUID.randomUUID().toString();
+        String cursorId = cursor == null ? null : cursor.sessionId();
+        registry.replaceSessions(
+            sink,
+            earlierSessions,
+            cursorId == null ? List.of(sessionId) : List.of(cursorId, sessionId));
         var writer =
             new TopicWriter(
                 sink,
                 topic,
                 cursor,
-                catalogId,
+                sessionId,
                 node.getTimeSource(),
                 lastWindowEnd -> setProgress(State.RUNNING, lastWindowEnd, null));
         while (!isStopped()) {

@@ -2,11 +2,18 @@ package io.fenceline.gateway.sinks;
 
 import io.fenceline.client.results.ResultApi.SubscribeRequest;
 import io.fenceline.client.results.SinkApi.KafkaSink;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +24,42 @@ import org.jspecify.annotations.Nullable;
  * @param defaultAfter where it begins without a cursor, unless the sink's {@code after} is later
  * @param historyId the catalog's when the sink was added or resumed; a restore changes it
  * @param revision a random number for each change
+ * @param gatewayDirectories each gateway's data directory at that time, by its name; null from
+ *     release 0.6.0
  */
-record StoredSink(KafkaSink sink, @Nullable Instant defaultAfter, long historyId, long revision) {
+record StoredSink(
+    KafkaSink sink,
+    @Nullable Instant defaultAfter,
+    long historyId,
+    long revision,
+    @Nullable Map<String, String> gatewayDirectories) {
   /**
    * What each transaction commits beside its records.
    *
-   * @param catalogId the writer's {@link SinkRegistry#readCatalogId}; null from release 0.6.0
+   * @param sessionId a random id of the session that wrote the window; null from release 0.6.0
    */
-  record Cursor(String source, Instant windowEnd, @Nullable String catalogId) {}
+  record Cursor(String source, Instant windowEnd, @Nullable String sessionId) {}
+
+  /** Returns why the topic belongs to the cluster that this one is a copy of, if it does. */
+  Optional<String> findCopyReason(NodeContext node) {
+    if (historyId != SinkRoutes.readHistoryId(node)) {
+      return Optional.of("The cluster was restored from a backup");
+    }
+    return Optional.ofNullable(gatewayDirectories)
+        .map(directories -> directories.get(node.getNodeId().name()))
+        .filter(directory -> !isSameDirectory(Path.of(directory), node.getDataDirectory()))
+        .map(directory ->
+            "The cluster was copied or moved: the directory of %s was %s"
+                .formatted(node.getNodeId(), directory));
+  }
+
+  private static boolean isSameDirectory(Path first, Path second) {
+    try {
+      return Files.isSameFile(first, second);
+    } catch (IOException e) {
+      return false;
+    }
+  }
 
   static SubscribeRequest createRequest(KafkaSink sink, @Nullable Instant after) {
     return new SubscribeRequest(
@@ -43,16 +78,17 @@ record StoredSink(KafkaSink sink, @Nullable Instant defaultAfter, long historyId
    * one without being told to.
    *
    * @param recordedEnd the end of a window that the catalog knows to be committed
+   * @param sessionIds those of this cluster that can have written the cursor
    */
   @Nullable Instant resolveStart(
-      @Nullable Cursor cursor, @Nullable Instant recordedEnd, String catalogId) {
+      @Nullable Cursor cursor, @Nullable Instant recordedEnd, List<String> sessionIds) {
     if (cursor != null
-        && cursor.catalogId() != null
-        && !cursor.catalogId().equals(catalogId)
+        && cursor.sessionId() != null
+        && !sessionIds.contains(cursor.sessionId())
         && !skipsThrough(cursor.windowEnd())) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
-          "A sink named '%s' of another cluster has written %s to topic '%s' through %s. To continue it from this cluster, remove that sink and pass that time as after. Otherwise choose another name"
+          "A sink named '%s' of another cluster, or of a copy of this one, has written %s to topic '%s' through %s. To skip this cluster's windows through that time, stop that sink, and add or resume this one with that time as after. Otherwise choose another name"
               .formatted(sink.name(), cursor.source(), sink.topic(), cursor.windowEnd()));
     }
     if (cursor != null

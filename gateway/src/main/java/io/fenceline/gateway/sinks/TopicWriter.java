@@ -38,7 +38,7 @@ final class TopicWriter implements WindowSubscriber {
 
   private final KafkaSink sink;
   private final SinkTopic topic;
-  private final String catalogId;
+  private final String sessionId;
   private final TimeSource timeSource;
   private final Consumer<@Nullable Instant> progressListener;
   private List<String> columns = List.of();
@@ -52,13 +52,13 @@ final class TopicWriter implements WindowSubscriber {
       KafkaSink sink,
       SinkTopic topic,
       @Nullable Cursor cursor,
-      String catalogId,
+      String sessionId,
       TimeSource timeSource,
       Consumer<@Nullable Instant> progressListener) {
     this.sink = sink;
     this.topic = topic;
     this.cursor = cursor;
-    this.catalogId = catalogId;
+    this.sessionId = sessionId;
     this.timeSource = timeSource;
     this.progressListener = progressListener;
     lastCommitNanos = timeSource.getMonotonicNanos() - CURSOR_REFRESH_NANOS;
@@ -98,7 +98,7 @@ final class TopicWriter implements WindowSubscriber {
     } else {
       sendRows(rows.keys().toList(), json, source);
     }
-    cursor = new Cursor(sink.source(), Times.toInstant(rows.windowEnd()), catalogId);
+    cursor = new Cursor(sink.source(), Times.toInstant(rows.windowEnd()), sessionId);
     hasUncommittedWindows = true;
     isInsideWindow = false;
     if (timeSource.getMonotonicNanos() - lastCommitNanos >= MAX_TRANSACTION_NANOS) {

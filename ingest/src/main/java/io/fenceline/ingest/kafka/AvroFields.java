@@ -29,7 +29,8 @@ final class AvroFields {
   private final io.fenceline.core.record.Schema datasetSchema;
   private final ReadOptions options;
   private final Map<String, String> pathsByAlias;
-  private final Map<Schema, Map<String, List<String>>> namesBySchema = new IdentityHashMap<>();
+  private final IdentityHashMap<Schema, Map<String, List<String>>> namesBySchema =
+      new IdentityHashMap<>();
   private final Set<String> binaryPaths = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
 

@@ -28,6 +28,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -181,11 +182,26 @@ final class KafkaRecordDecoder {
 
   /** Returns false unless {@code message} is one object with at least one field. */
   private boolean countFields(Message message, Map<String, Integer> countsByField) {
-    try (JsonParser parser =
-        switch (message) {
-          case Message.Json json -> JSON.createParser(json.text());
-          case Message.Typed typed -> JSON.treeAsTokens(typed.fields());
-        }) {
+    return switch (message) {
+      case Message.Json json -> countJsonFields(json.text(), countsByField);
+      case Message.Typed typed -> countTypedFields(typed.fields(), "", countsByField);
+    };
+  }
+
+  private boolean countTypedFields(
+      JsonNode object, String prefix, Map<String, Integer> countsByField) {
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      String path = prefix.isEmpty() ? field.getKey() : prefix + field.getKey();
+      countsByField.merge(path, 1, Integer::sum);
+      if (field.getValue().isObject() && optionalFields.hasSelectedChild(path)) {
+        countTypedFields(field.getValue(), path + ".", countsByField);
+      }
+    }
+    return !object.isEmpty();
+  }
+
+  private boolean countJsonFields(byte[] value, Map<String, Integer> countsByField) {
+    try (JsonParser parser = JSON.createParser(value)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return false;
       }

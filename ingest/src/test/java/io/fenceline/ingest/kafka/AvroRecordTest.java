@@ -64,6 +64,17 @@ class AvroRecordTest {
   }
 
   @Test
+  void matchesNullValuesBeforeTheLimitsOfTypes() throws IOException {
+    var topic =
+        new TopicFixture(
+                "'null_values':['2147483647'],'column_null_values':{'PRICE':['-99.99']}", PRICES)
+            .sendAvro(PRICE, List.of(2147483647.0))
+            .sendAvro("{'name':'price','type':'float'}", List.of(-99.99f, 1.5f));
+
+    assertThat(topic.listValues("price")).containsExactly(null, null, 1.5);
+  }
+
+  @Test
   void storesBytesOnlyAsText() throws IOException {
     String field = "{'name':'price','type':'bytes'}";
     var values = List.of(ByteBuffer.wrap(new byte[] {0x27, 0x60}));

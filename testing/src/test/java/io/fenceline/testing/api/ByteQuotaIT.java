@@ -67,7 +67,10 @@ class ByteQuotaIT {
     runCliAs(user, "run", flow, "--from=2023-12-20", "--to=2023-12-21").requireOutput();
 
     assertFailure(
-        runCliAs(user, "replay", flow, "--speed=1000000"), 1, "LIMIT_EXCEEDED", "max_stored_bytes");
+        runCliAs(user, "run", flow, "--mode=replay", "--speed=1000000"),
+        1,
+        "LIMIT_EXCEEDED",
+        "max_stored_bytes");
     assertThat(getResultBytes(user)).isLessThanOrEqualTo(40_000);
   }
 

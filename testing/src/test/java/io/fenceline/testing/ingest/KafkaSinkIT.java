@@ -11,12 +11,14 @@ import io.fenceline.client.results.SinkApi.KafkaSink;
 import io.fenceline.client.results.SinkApi.State;
 import io.fenceline.client.runs.Run;
 import io.fenceline.core.Futures;
+import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -267,5 +269,37 @@ class KafkaSinkIT {
       restored.awaitWindow("restored", getDay(4));
       assertThat(sinks.readValues("restored")).containsExactly(1.0, 2.0, 30.0, 40.0);
     }
+  }
+
+  @Test
+  void copiedSinkWaitsForItsResume(@TempDir Path parent) throws IOException {
+    try (TestCluster original = SinkFixture.createCluster(1).start()) {
+      var originals = new SinkFixture(original, topics);
+      originals.createInput("copied", 1, 4);
+      originals.runFlow("copied", 1, 0, 1);
+      original.getClient().addSink(originals.createSink("copied@1", "copied"));
+      originals.awaitWindow("copied", getDay(1));
+      original.getLauncher().stop();
+      Path directory = parent.resolve("copy-" + parent.getFileName());
+      FileUtils.copyDirectory(original.getDirectory().path().toFile(), directory.toFile());
+
+      try (TestCluster copy = TestCluster.builder().open(new ClusterDirectory(directory))) {
+        copy.startAllNodes();
+        var copies = new SinkFixture(copy, topics);
+        copies.runFlow("copied", 1, 1, 2);
+        assertThat(copies.awaitState("copied", State.FAILING).error()).contains("copied or moved");
+        assertThat(sinks.readValues("copied")).containsExactly(1.0);
+        copy.runCli("sink", "resume", "copied").requireOutput();
+        copies.awaitWindow("copied", getDay(2));
+      }
+
+      original.startAllNodes();
+      assertThat(originals.awaitState("copied", State.FAILING).error())
+          .contains("a copy of this one");
+      original.runCli("sink", "resume", "copied", "--after", getDay(2)).requireOutput();
+      originals.runFlow("copied", 1, 1, 4);
+      originals.awaitWindow("copied", getDay(4));
+    }
+    assertThat(sinks.readValues("copied")).containsExactly(1.0, 2.0, 3.0, 4.0);
   }
 }
