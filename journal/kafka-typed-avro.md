@@ -13,7 +13,7 @@ Five bugs had one cause: an Avro record became JSON text, whose types were then 
 Three differences from Parquet are intended:
 
 - Times stay ISO text. That loses nothing, and a typed midnight in UTC is refused under options that accept its text.
-- A float or decimal in a key keeps its spelling of release 0.6.0. Parquet refuses it without `--type`, which would have made a running source skip every record after the upgrade.
+- A float or decimal in a key or a string column keeps its spelling of release 0.6.0. Parquet refuses it, which would make a running source skip every record after the upgrade. The first version [missed the string columns](bugs/bug-avro-decimal-in-string-column-is-dropped.md).
 - A null has no type, so its column starts with its first value.
 
 An `int` now makes an `int64` column, and Avro lets a later schema turn it into a `double`. So that `--skip-invalid` does not drop such records, a record that fails is decoded again for an empty dataset. If that succeeds, the column is at fault, and the source stops.

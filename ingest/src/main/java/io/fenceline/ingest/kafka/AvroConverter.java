@@ -2,7 +2,6 @@ package io.fenceline.ingest.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.core.record.ValueColumn;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -127,13 +126,11 @@ final class AvroConverter {
     return object;
   }
 
-  /** A field that can also be a float must not get an int64 column from an integer. */
+  /** An integer that could be a float becomes a decimal, which gets a float64 column. */
   private JsonNode convertUnion(Schema schema, String path, int depth) throws IOException {
     JsonNode value = convertValue(schema.getTypes().get(input.readIndex()), path, depth);
-    return value.isLong()
-            && schema.getTypes().stream().anyMatch(AvroConverter::isFloat)
-            && ValueColumn.isExactInteger((double) value.longValue())
-        ? NODES.numberNode((double) value.longValue())
+    return value.isLong() && schema.getTypes().stream().anyMatch(AvroConverter::isFloat)
+        ? DecimalNode.valueOf(BigDecimal.valueOf(value.longValue()))
         : value;
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class AvroFields {
+  private final String recordName;
   private final io.fenceline.core.record.Schema datasetSchema;
   private final ReadOptions options;
   private final Map<String, String> pathsByAlias;
@@ -36,10 +37,12 @@ final class AvroFields {
 
   /** {@code pathsByAlias} is the {@link #getPathsByAlias} of the source's earlier records. */
   AvroFields(
+      String recordName,
       io.fenceline.core.record.Schema datasetSchema,
       ReadOptions options,
       Map<String, String> pathsByAlias) {
     this.datasetSchema = datasetSchema;
+    this.recordName = recordName;
     this.options = options;
     this.pathsByAlias = new TreeMap<>(pathsByAlias);
   }
@@ -69,7 +72,7 @@ final class AvroFields {
   }
 
   /** Refuses bytes in place of a number, because their hexadecimal text can look like one. */
-  void checkBinaryFields(String recordName) {
+  void checkBinaryFields() {
     for (String path : binaryPaths) {
       ColumnType type = findType(path);
       if (type != null && type != ColumnType.STRING) {
@@ -113,10 +116,7 @@ final class AvroFields {
     }
     for (Schema.Field field : record.getFields()) {
       for (String alias : field.aliases()) {
-        // An alias that another field has as its name renames nothing.
-        if (record.getField(alias) == null) {
-          pathsByAlias.put(appendName(path, alias), appendName(path, field.name()));
-        }
+        pathsByAlias.put(appendName(path, alias), appendName(path, field.name()));
       }
     }
     for (int index = 0; !pathsByAlias.isEmpty() && index < names.size(); index++) {
@@ -133,7 +133,13 @@ final class AvroFields {
     int nameStart = path.length() - name.length();
     for (String otherPath : listEquivalentPaths(path)) {
       String otherName = otherPath.substring(nameStart);
-      if (isKnown(otherPath) && !usedNames.contains(otherName)) {
+      if (isKnown(otherPath)) {
+        if (usedNames.contains(otherName)) {
+          throw new FencelineException(
+              ErrorCode.SCHEMA_MISMATCH,
+              "%s: field '%s' continues '%s' by an alias, but another field has that name too. Use a new dataset, or name '%2$s' in --type to give it a new column and let the other field continue '%3$s'"
+                  .formatted(recordName, path, otherPath));
+        }
         notes.add("Field '%s' is read as '%s', because of an alias".formatted(path, otherPath));
         return otherName;
       }

@@ -35,6 +35,7 @@ import tools.jackson.databind.JsonNode;
  * @param fieldAliases the path of the Avro field that declares each alias
  * @param acceptedGapEnds the offset of each partition below which compaction does not stop the
  *     source
+ * @param compaction null unless the topic is compacted, or was while it had unread offsets
  */
 record KafkaCheckpoint(
     int formatVersion,
@@ -46,7 +47,8 @@ record KafkaCheckpoint(
     Map<String, RecordFingerprint> lastRecords,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> fieldAliases,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> acceptedGapEnds) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> acceptedGapEnds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Compaction compaction) {
   private static final int FORMAT_VERSION = 2;
   private static final int MAX_NOTE_COUNT = 20;
 
@@ -57,6 +59,14 @@ record KafkaCheckpoint(
    * @param partitionCount a partition below it that has no next offset starts at its oldest record
    */
   record TopicIdentity(@Nullable String topicId, int partitionCount) {}
+
+  /**
+   * The shortest {@code min.compaction.lag.ms} that the source has seen for its unread offsets.
+   *
+   * @param endOffsets by partition, the offsets at which the source noticed a safer setting; empty
+   *     until then
+   */
+  record Compaction(long minLagMillis, Map<String, Long> endOffsets) {}
 
   /** Identifies the record at {@code offset} by its timestamp and value. */
   record RecordFingerprint(long offset, ContentHash hash) {
@@ -101,7 +111,8 @@ record KafkaCheckpoint(
             Map.of(),
             List.of(),
             Map.of(),
-            Map.of())
+            Map.of(),
+            null)
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
   }
 
@@ -152,7 +163,8 @@ record KafkaCheckpoint(
         lastRecords,
         notes,
         fieldAliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -174,7 +186,8 @@ record KafkaCheckpoint(
         lastRecords,
         notes,
         fieldAliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   /** Notes each partition's last of {@code records}, which the positions must have passed. */
@@ -201,7 +214,8 @@ record KafkaCheckpoint(
         fingerprints,
         notes,
         fieldAliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -222,7 +236,8 @@ record KafkaCheckpoint(
         lastRecords,
         notes,
         fieldAliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   /**
@@ -260,7 +275,23 @@ record KafkaCheckpoint(
         lastRecords,
         notes,
         fieldAliases,
-        ends);
+        ends,
+        compaction);
+  }
+
+  KafkaCheckpoint withCompaction(@Nullable Compaction newCompaction) {
+    return new KafkaCheckpoint(
+        FORMAT_VERSION,
+        topics,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount,
+        seenFields,
+        lastRecords,
+        notes,
+        fieldAliases,
+        acceptedGapEnds,
+        newCompaction);
   }
 
   KafkaCheckpoint withSkippedRecord() {
@@ -274,7 +305,8 @@ record KafkaCheckpoint(
         lastRecords,
         notes,
         fieldAliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
@@ -295,7 +327,8 @@ record KafkaCheckpoint(
         lastRecords,
         notes,
         aliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   KafkaCheckpoint withNotes(List<String> addedNotes) {
@@ -314,7 +347,8 @@ record KafkaCheckpoint(
         lastRecords,
         allNotes,
         fieldAliases,
-        acceptedGapEnds);
+        acceptedGapEnds,
+        compaction);
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */

@@ -77,7 +77,7 @@ final class KafkaRecordDecoder {
     String name = describeRecord(records.getFirst());
     try {
       Map<String, Integer> countsByField = new HashMap<>();
-      var avroFields = new AvroFields(schema, options, checkpoint.fieldAliases());
+      var avroFields = new AvroFields(name, schema, options, checkpoint.fieldAliases());
       List<Message> messages = new ArrayList<>();
       for (ConsumerRecord<byte[], byte[]> record : records) {
         Message message =
@@ -91,7 +91,7 @@ final class KafkaRecordDecoder {
         }
         messages.add(message);
       }
-      avroFields.checkBinaryFields(name);
+      avroFields.checkBinaryFields();
       if (!isSingle && hasMixedSpellings(countsByField, records.size())) {
         return Optional.empty();
       }
@@ -129,7 +129,7 @@ final class KafkaRecordDecoder {
     return new FeedDecoder(schema, options)
         .reportNotes(notes)
         .acceptAbsentFields(optionalFields::listAbsentNames)
-        .decodeBatch(TableReader.openMessages(name, messages, options));
+        .decodeBatch(TableReader.openMessages(name, messages, schema, options));
   }
 
   /** A typed record that a new dataset would take is valid, and must not be skipped. */

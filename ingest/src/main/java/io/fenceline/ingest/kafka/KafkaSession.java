@@ -94,7 +94,7 @@ final class KafkaSession {
           Futures.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - pollNanos));
         }
         // Renewing only while the brokers answer makes results report an outage as silence.
-        checkpoint = checkpoint.withNotes(connection.listNotes());
+
         List<String> unavailableNames = assignPartitions(reader);
         renewLease();
         reportUnavailablePartitions(unavailableNames);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -54,7 +55,6 @@ class TopicConnection implements AutoCloseable {
 
   private final KafkaSource source;
   private final Admin admin;
-  private volatile boolean isPolicyUnreadable;
 
   TopicConnection(KafkaSource source) {
     this.source = source;
@@ -120,8 +120,11 @@ class TopicConnection implements AutoCloseable {
     return offsets;
   }
 
-  /** Returns the topic's {@code min.compaction.lag.ms}, or nothing unless it is compacted. */
-  Optional<Duration> findMinCompactionLag() {
+  /**
+   * Returns the topic's {@code min.compaction.lag.ms} or {@link CompactionCheck#UNLIMITED_LAG}, or
+   * nothing if the brokers refuse.
+   */
+  OptionalLong readMinCompactionLag() {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, source.topic());
     var options = new DescribeConfigsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS);
     Config config;
@@ -133,26 +136,21 @@ class TopicConnection implements AutoCloseable {
     } catch (ExecutionException e) {
       if (e.getCause() instanceof AuthorizationException
           || e.getCause() instanceof UnsupportedVersionException) {
-        isPolicyUnreadable = true;
-        return Optional.empty();
+        return OptionalLong.empty();
       }
       throw createError(describeCause(e));
     }
     Function<String, Optional<String>> findValue =
         name -> Optional.ofNullable(config.get(name)).map(ConfigEntry::value);
-    return findValue
-        .apply(TopicConfig.CLEANUP_POLICY_CONFIG)
-        .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
-        .map(_ -> findValue.apply(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG).orElse("0"))
-        .map(millis -> Duration.ofMillis(Long.parseLong(millis)));
-  }
-
-  /** Returns a note if the brokers have refused {@link #findMinCompactionLag}. */
-  List<String> listNotes() {
-    return isPolicyUnreadable
-        ? List.of(
-            "Some offsets have no records, because of transactions or compaction. The source needs DescribeConfigs on the topic to detect records that compaction has removed")
-        : List.of();
+    boolean isCompacted =
+        findValue
+            .apply(TopicConfig.CLEANUP_POLICY_CONFIG)
+            .orElse("")
+            .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+    return OptionalLong.of(
+        isCompacted
+            ? Long.parseLong(findValue.apply(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG).orElse("0"))
+            : CompactionCheck.UNLIMITED_LAG);
   }
 
   private Map<TopicPartition, Long> listOffsets(

@@ -114,7 +114,7 @@ final class TopicReader implements AutoCloseable {
     });
     Set<TopicPartition> ledPartitions = Set.copyOf(state.ledPartitions());
     return new Assignment(
-        checkpoint,
+        compactionCheck.updateCheckpoint(checkpoint, partitions),
         partitions.stream()
             .filter(partition ->
                 !ledPartitions.contains(partition) || !positions.containsKey(partition))

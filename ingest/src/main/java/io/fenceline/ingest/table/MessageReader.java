@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,7 @@ final class MessageReader implements FormatReader {
   private final SourceFile file;
   private final ReadOptions options;
   private final Set<String> expandedPaths;
+  private final List<String> stringColumnNames;
 
   /** Reads the JSON messages, and has the column names of all messages. */
   private final JsonLinesReader jsonReader;
@@ -49,8 +53,14 @@ final class MessageReader implements FormatReader {
 
   private int nextRowIndex;
 
-  MessageReader(SourceFile file, List<Message> messages, ReadOptions options) throws IOException {
+  MessageReader(SourceFile file, List<Message> messages, Schema datasetSchema, ReadOptions options)
+      throws IOException {
     this.file = file;
+    stringColumnNames =
+        datasetSchema.columns().stream()
+            .filter(column -> column.type() == ColumnType.STRING)
+            .map(Schema.Column::name)
+            .toList();
     this.options = options;
     expandedPaths = JsonLinesReader.listExpandedPaths(options);
     jsonReader = new JsonLinesReader(file, options);
@@ -194,8 +204,14 @@ final class MessageReader implements FormatReader {
       case INT, LONG -> CellType.INTEGER;
       case FLOAT -> CellType.FLOAT;
       case DOUBLE -> CellType.DOUBLE;
-      case BIG_INTEGER, BIG_DECIMAL -> CellType.DECIMAL;
+      case BIG_INTEGER, BIG_DECIMAL ->
+          isLongIdentifier(cell.decimalValue()) ? CellType.STRING : CellType.DECIMAL;
     };
+  }
+
+  /** No number column holds such an integer. */
+  private static boolean isLongIdentifier(BigDecimal number) {
+    return number.scale() == 0 && number.unscaledValue().bitLength() >= Long.SIZE;
   }
 
   /** A null object states that each of its fields is null. */
@@ -221,13 +237,16 @@ final class MessageReader implements FormatReader {
         chunkRows.stream()
             .map(row -> row.cellsByPath().getOrDefault(name, NullNode.getInstance()))
             .toList();
+    if (type != CellType.STRING && type != CellType.BOOLEAN && isReadAsText(name)) {
+      return spellNumbers(cells);
+    }
     var encoder =
         new CellEncoder(
             name,
             cells.size(),
             CellEncoder.findNulls(cells.size(), row -> cells.get(row).isNull()),
             _ -> file.name());
-    return switch (type != CellType.INTEGER && isTextKey(name) ? CellType.STRING : type) {
+    return switch (type) {
       case INTEGER ->
           encoder.encodeIntegers(encoder.collectValues(row -> cells.get(row).longValue()), false);
       case FLOAT -> encoder.encodeFloats(Float.SIZE, row -> cells.get(row).doubleValue());
@@ -243,15 +262,37 @@ final class MessageReader implements FormatReader {
     };
   }
 
-  /** A number in a key has the spelling of JSON, as in the keys that release 0.6.0 stored. */
-  private boolean isTextKey(String name) {
-    List<String> integerNames =
-        options.types().keySet().stream()
-            .filter(typedName -> options.types().get(typedName) == ColumnType.INT64)
-            .toList();
-    return ColumnNames.hasMatch(
-            options.key().isEmpty() ? List.of(ReadOptions.KEY) : options.key(), name)
-        && !ColumnNames.hasMatch(integerNames, name);
+  /**
+   * A number in a key or a string column has the spelling of JSON, as in release 0.6.0. A file can
+   * be written again with strings, but a topic's records cannot.
+   */
+  private boolean isReadAsText(String name) {
+    List<String> typedNames = List.copyOf(options.types().keySet());
+    Optional<ColumnType> declaredType =
+        ColumnNames.findMatches(typedNames, name).stream()
+            .findFirst()
+            .map(typedNames::get)
+            .map(options.types()::get);
+    if (ColumnNames.hasMatch(
+        options.key().isEmpty() ? List.of(ReadOptions.KEY) : options.key(), name)) {
+      return !declaredType.equals(Optional.of(ColumnType.INT64));
+    }
+    return declaredType
+        .map(ColumnType.STRING::equals)
+        .orElseGet(() -> ColumnNames.hasMatch(stringColumnNames, name));
+  }
+
+  private static SourceColumn spellNumbers(List<JsonNode> cells) {
+    var builder = new TextColumnBuilder();
+    builder.reserveRows(cells.size());
+    for (int row = 0; row < cells.size(); row++) {
+      if (!cells.get(row).isNull()) {
+        char[] text = formatCell(cells.get(row)).toCharArray();
+        builder.setCell(row, text, 0, text.length, false);
+        builder.markJsonNumber(row);
+      }
+    }
+    return builder.build(cells.size());
   }
 
   private static String formatCell(JsonNode cell) {

@@ -8,6 +8,7 @@ import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -72,10 +73,12 @@ public final class TableReader implements AutoCloseable {
   /**
    * Opens a table with one row for each of {@code messages}. Its errors start with {@code name}.
    */
-  public static TableReader openMessages(String name, List<Message> messages, ReadOptions options) {
+  public static TableReader openMessages(
+      String name, List<Message> messages, Schema datasetSchema, ReadOptions options) {
     var file = SourceFile.of(name, MessageReader.joinJson(messages));
     try {
-      return new TableReader(file, InputFormat.JSONL, new MessageReader(file, messages, options));
+      return new TableReader(
+          file, InputFormat.JSONL, new MessageReader(file, messages, datasetSchema, options));
     } catch (IOException | RuntimeException e) {
       throw translateFailure(file, InputFormat.JSONL, e);
     }

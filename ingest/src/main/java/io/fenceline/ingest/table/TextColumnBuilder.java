@@ -85,7 +85,7 @@ final class TextColumnBuilder {
     return Math.toIntExact(Math.min(estimate, 16L * characterCount));
   }
 
-  private void reserveRows(int rowCount) {
+  void reserveRows(int rowCount) {
     if (rowCount > starts.length) {
       starts = IntArrays.grow(starts, rowCount);
       ends = Arrays.copyOf(ends, starts.length);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -75,6 +76,48 @@ class AvroRecordTest {
   }
 
   @Test
+  void spellsNumbersForAStringColumn() throws IOException {
+    String decimal =
+        "{'name':'id','type':{'type':'bytes','logicalType':'decimal','precision':38,'scale':0}}";
+    List<String> ids = List.of("10000000000000000000000001", "1200");
+
+    for (String options :
+        List.of("", "'types':{'id':'string'}", "'record_id':'id','types':{'id':'string'}")) {
+      var topic =
+          new TopicFixture(options, Schema.of())
+              .sendAvro(decimal, ids.stream().map(BigDecimal::new).toList())
+              .sendAvro("{'name':'id','type':['long','double']}", List.of(7L));
+
+      assertThat(topic.listValues("id")).as(options).containsExactly(ids.get(0), ids.get(1), "7");
+    }
+    String number = "{'name':'id','type':'double'}";
+    var strings = Schema.of(new Schema.Column("id", ColumnType.STRING));
+    assertThat(
+            new TopicFixture("'types':{'id':'string'}", strings)
+                .sendAvro(number, List.of(2.0, 1.5))
+                .listValues("id"))
+        .containsExactly("2.0", "1.5");
+    assertThatThrownBy(() -> new TopicFixture("", strings).sendAvro(number, List.of(1.5)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void refusesAnotherFieldWithTheFormerNameOfARenamedOne() throws IOException {
+    var topic = new TopicFixture("", PRICES).sendAvro(TRADE_PRICE, List.of(1.0));
+    String fields = "{'name':'trade_price','type':'double'}," + PRICE;
+    List<byte[]> values = List.of(TopicFixture.encodeRecord(fields, 1, 200.0, 2.0));
+    KafkaSource source = topic.createSource().withAvroSchema(TopicFixture.createSchema(fields));
+
+    assertThatThrownBy(() -> topic.sendValues(source, values))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SCHEMA_MISMATCH)
+        .hasMessageContaining("'trade_price' continues 'price'");
+    topic.sendValues(
+        source.withOptions(ReadOptions.fromJson("{\"types\":{\"trade_price\":\"float64\"}}")),
+        values);
+    assertThat(topic.listValues("trade_price")).containsExactly(null, 200.0);
+  }
+
+  @Test
   void storesBytesOnlyAsText() throws IOException {
     String field = "{'name':'price','type':'bytes'}";
     var values = List.of(ByteBuffer.wrap(new byte[] {0x27, 0x60}));
@@ -129,12 +172,15 @@ class AvroRecordTest {
     var topic =
         new TopicFixture("'key':['strike']", Schema.of())
             .sendAvro(decimal, List.of(new BigDecimal("700.00")))
-            .sendAvro(number, List.of(700.0));
+            .sendAvro(number, List.of(700.0))
+            .sendAvro("{'name':'strike','type':['long','double']}", List.of(10107L));
     var integers =
         new TopicFixture("'key':['strike'],'types':{'strike':'int64'}", Schema.of())
             .sendAvro(number, List.of(1e7));
 
-    assertThat(topic.getBatches()).map(batch -> batch.getKey(0)).containsExactly("700.00", "700.0");
+    assertThat(topic.getBatches())
+        .map(batch -> batch.getKey(0))
+        .containsExactly("700.00", "700.0", "10107");
     assertThat(integers.getBatches().getFirst().getKey(0)).isEqualTo("10000000");
   }
 
@@ -182,7 +228,7 @@ class AvroRecordTest {
 
     RecordBatch batch =
         new FeedDecoder(PRICES, options)
-            .decodeBatch(TableReader.openMessages("r", messages, options));
+            .decodeBatch(TableReader.openMessages("r", messages, PRICES, options));
 
     assertThat(TestRows.listValues(List.of(batch), "price"))
         .containsExactly(1.0, 1.0, 0.5, 2.5, 2.5, 0.5, 3.0, 3.0, 0.5, null, null, 0.5);

@@ -165,7 +165,7 @@ class KafkaValueReaderTest {
 
   private static AvroFields createFields() {
     return new AvroFields(
-        io.fenceline.core.record.Schema.of(), ReadOptions.orDefault(null), Map.of());
+        "r", io.fenceline.core.record.Schema.of(), ReadOptions.orDefault(null), Map.of());
   }
 
   private static byte[] addPrefix(int schemaId, byte[] value) {

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -25,6 +27,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -246,13 +249,23 @@ class KafkaContinuityIT {
 
   @Test
   void stopsAtUnreadRecordsThatCompactionHasRemoved() throws Exception {
-    createCompactedTopic("compacted", Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    createCompactedTopic(
+        "compacted",
+        Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0", "retention.ms", "-1"));
     sendKeyedRecords("compacted", 0, 1);
     addSource("compacted");
     waitForOffset("compacted", 0, 1);
     stopSource("compacted");
     sendKeyedRecords("compacted", 1, 5);
     Recordings.waitUntil(() -> readFirstOffset("compacted") == 3);
+    // A later change of the policy must not hide the loss.
+    var change =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "compacted"), List.of(change)))
+        .all()
+        .get();
 
     addSource("compacted");
 
@@ -263,19 +276,18 @@ class KafkaContinuityIT {
     waitForOffset("compacted", 0, 5);
     assertThat(Recordings.exportColumn(cluster, "compacted", "record_id"))
         .containsExactlyInAnyOrder("0", "3", "4");
+  }
 
-    // A new source reads what compaction has left.
-    cluster
-        .runCli(
-            "kafka",
-            "add",
-            "remains",
-            "--topic=compacted",
-            "--time-unit=ms",
-            "--bootstrap-servers",
-            broker.getAddress())
-        .requireOutput();
-    Recordings.waitUntil(() -> cluster.getClient().getDataset("remains").rowCount() == 2);
+  @Test
+  void newSourceReadsWhatCompactionHasLeft() throws Exception {
+    createCompactedTopic("remains", Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    sendKeyedRecords("remains", 0, 5);
+    Recordings.waitUntil(() -> readFirstOffset("remains") == 3);
+
+    addSource("remains");
+
+    waitForOffset("remains", 0, 5);
+    assertRecordIds("remains", 3, 5);
   }
 
   @Test
