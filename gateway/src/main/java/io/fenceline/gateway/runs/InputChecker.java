@@ -146,6 +146,7 @@ public final class InputChecker {
         runCheck(() -> checker.checkDefaultEnd(from, sealed.listSparseNames()));
       }
       runCheck(() -> ranges.checkDefaultEnd(from, sealed.listSparseNames()));
+      ranges.describeSparseEnd(sealed.listSparseNames()).ifPresent(notes::add);
       notes.addAll(ranges.describeRecordsAfterCalendar());
     }
     if (from == null) {

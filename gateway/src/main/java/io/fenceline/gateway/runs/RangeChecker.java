@@ -63,6 +63,21 @@ final class RangeChecker {
     }
   }
 
+  /** Describes the window that a default end drops, because a sparse input is sealed less far. */
+  Optional<String> describeSparseEnd(Set<String> sparseNames) {
+    DatasetInfo limiting = WindowResolver.findLimitingInput(flow.listInputDatasets());
+    long lastWindow = schedule.findLastSealedWindow(limiting.frontier());
+    return listStoredRangeDatasets().stream()
+        .filter(
+            other -> sparseNames.contains(limiting.name()) && !sparseNames.contains(other.name()))
+        .filter(other -> schedule.findLastSealedWindow(other.frontier()) > lastWindow)
+        .findFirst()
+        .map(other ->
+            "The sparse input '%s' %s, so the run lacks the newest window of '%s'. If it is complete up to then, seal the inputs together without other datasets"
+                .formatted(
+                    limiting.name(), WindowResolver.describeFrontier(limiting), other.name()));
+  }
+
   /** Flows over equally sealed datasets end apart only by their windows and delays. */
   private boolean hasStaleSource() {
     return flow.sources().stream().mapToLong(DatasetInfo::frontier).distinct().count() > 1;

@@ -146,8 +146,12 @@ final class ImportSpec {
         added.add(new Version(name, fileId, importId, layout));
         storedSpec = flags.describe(name, layout);
       }
-    } else if (usedSpec != null && usesSpecAsItIs && usedSpec.version().layout() == null) {
-      added.add(usedSpec.version().withLayout(describeFile(file)));
+    } else if (usedSpec != null
+        && usesSpecAsItIs
+        && usedSpec.version().layout() == null
+        && importId != null) {
+      // The layout gets a version of its own, so that a revert drops it with its file.
+      added.add(new Version(usedSpec.getName(), fileId, importId, describeFile(file)));
     }
     SourceSpec description = storedSpec;
     return registry.createWrite(added).map(write -> new Change(write, description));
@@ -286,7 +290,7 @@ final class ImportSpec {
             .withOptions(
                 ReadOptions.fromJson(Codec.toJson(Collections.singletonMap("known_at", knownAt))));
     try {
-      Reading plain = new SpecSelector(plainRequest, specs, schema).selectReading(file);
+      Reading plain = new SpecSelector(plainRequest, specs, schema).selectByColumns(file);
       // Each export must say itself which of its two times is meant.
       SpecFlags flags = plain.isExport() ? givenFlags.withoutKnownTimes(false) : givenFlags;
       return !plain.flags().hasSameKeyAndTimeFlags(flags);

@@ -57,16 +57,24 @@ final class SpecMatcher {
     return spec;
   }
 
-  /** Throws the difference if the specification cannot read {@code file}. */
-  Match matchFile(SourceFile file) {
+  /**
+   * Throws the difference if the specification cannot read {@code file}. Without {@code
+   * checksPremises}, only its columns count.
+   */
+  Match matchFile(SourceFile file, boolean checksPremises) {
     applyFlags(spec.flags()).checkFileName();
     ReadOptions storedOptions = getOptions(spec.flags());
     var premises = new SpecPremises(storedOptions, given, layout);
-    premises.checkEncoding(file);
+    if (checksPremises) {
+      premises.checkEncoding(file);
+    }
     try (TableReader table = TableReader.open(file, storedOptions.withoutFooter())) {
       List<String> names = table.getColumnNames();
       SpecFlags completeFlags = selectKnownTimes(names);
-      SpecFlags flags = omitAbsentColumns(completeFlags, names);
+      SpecFlags flags =
+          changesSpec() && completeFlags.equals(spec.flags())
+              ? completeFlags
+              : omitAbsentColumns(completeFlags, names);
       ColumnMapping mapping = ColumnMapping.resolve(table, getOptions(flags));
       if (!flags.equals(completeFlags) && hasNewColumn(mapping)) {
         // It can be the absent column under another name. This throws the error for that one.
@@ -74,7 +82,12 @@ final class SpecMatcher {
       }
       TimeRules.checkKnownTimeSource(
           file, mapping, getOptions(flags), applyFlags(flags).knownDelay() != null);
-      premises.checkLayout(table, mapping);
+      if (checksPremises) {
+        premises.checkLayout(table, mapping);
+        if (request.spec() == null && !hadColumn(ReadOptions.KEY)) {
+          premises.checkFileKey(file, mapping);
+        }
+      }
       return new Match(spec, flags, mapping, given.knownAt() != null);
     }
   }
@@ -125,6 +138,11 @@ final class SpecMatcher {
         && !(hasDefaultKey && (options.key().size() > 1 || options.keyFromFilename()))
         && ownNames.stream().noneMatch(name -> ColumnNames.hasMatch(names, name))
         && !(hasOtherTime ? hadColumn(ReadOptions.EVENT_TIME) : hadColumn(ReadOptions.KEY));
+  }
+
+  /** Such an import stores the flags by which it reads, so it must not drop any. */
+  private boolean changesSpec() {
+    return request.spec() != null && !SpecFlags.of(applyFlags(spec.flags())).equals(spec.flags());
   }
 
   private boolean replacedDefaultHeader() {

@@ -10,6 +10,7 @@ import io.fenceline.ingest.importer.SpecMatcher.Match;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,11 +53,20 @@ final class SpecSelector {
   }
 
   Reading selectReading(SourceFile file) {
+    return selectReading(file, true);
+  }
+
+  /** Returns the reading of any file that has the columns of {@code file} and can be read. */
+  Reading selectByColumns(SourceFile file) {
+    return selectReading(file, false);
+  }
+
+  private Reading selectReading(SourceFile file, boolean checksPremises) {
     Map<SpecMatcher, Match> matches = new LinkedHashMap<>();
     Map<Spec, FencelineException> differences = new LinkedHashMap<>();
     for (SpecMatcher matcher : matchers) {
       try {
-        matches.put(matcher, matcher.matchFile(file));
+        matches.put(matcher, matcher.matchFile(file, checksPremises));
       } catch (FencelineException e) {
         if (!isRefusal(e)) {
           throw e;
@@ -66,7 +76,7 @@ final class SpecSelector {
     }
     Optional<ColumnMapping> defaultMapping =
         request.spec() == null ? findDefaultMapping(file, matches) : Optional.empty();
-    if (defaultMapping.filter(ColumnMapping::hasExportLayout).isPresent()) {
+    if (defaultMapping.filter(each -> ExportLayout.containsExportNames(each.names())).isPresent()) {
       return selectExportReading(file, matches);
     }
     if (defaultMapping.isPresent()) {
@@ -84,7 +94,15 @@ final class SpecSelector {
     if (matches.isEmpty()) {
       throw createMismatchError(file, differences, defaultMapping.isPresent());
     }
-    return selectMatch(file, List.copyOf(matches.values()));
+    List<Match> candidates = List.copyOf(matches.values());
+    // Rows that were cut from an export look like a correction with a column of known times.
+    if (defaultMapping.isPresent()
+        && given.knownAt() == null
+        && candidates.stream().noneMatch(Match::keepsKnownTimes)
+        && candidates.stream().anyMatch(match -> match.flags().changesExports())) {
+      throw createAmbiguityError(file, "the default columns", candidates);
+    }
+    return selectMatch(file, candidates);
   }
 
   /** Tells whether an error is about a file or a flag, and not about the cluster. */
@@ -136,10 +154,18 @@ final class SpecSelector {
     return candidates.isEmpty() ? Reading.EXPORT : selectMatch(file, candidates);
   }
 
-  /** A specification whose source of known times the file has precedes the others. */
+  /**
+   * A specification whose source of known times the file has precedes the others, if they agree on
+   * its keys and event times. Otherwise the file can be a correction for any of them.
+   */
   private Reading selectMatch(SourceFile file, List<Match> matches) {
     List<Match> sameSource = matches.stream().filter(Match::keepsKnownTimes).toList();
-    List<Match> candidates = sameSource.isEmpty() ? matches : sameSource;
+    SpecFlags firstFlags = matches.getFirst().flags().withoutKnownTimes(false);
+    boolean haveSameRecords =
+        matches.stream()
+            .allMatch(
+                match -> match.flags().withoutKnownTimes(false).hasSameKeyAndTimeFlags(firstFlags));
+    List<Match> candidates = sameSource.isEmpty() || !haveSameRecords ? matches : sameSource;
     if (candidates.stream().map(Match::flags).distinct().count() > 1) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,

@@ -6,6 +6,7 @@ import io.fenceline.client.ingest.ImportApi.SourceLayout;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ContentHash;
 import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
 import io.fenceline.ingest.table.SourceFile;
@@ -35,7 +36,7 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
     try (TableReader table = TableReader.open(file, options.withoutFooter())) {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
       return new SourceLayout(
-          mapping.hasExportLayout(),
+          ExportLayout.containsExportNames(mapping.names()),
           table.findDelimiter().orElse(null),
           normalizeNames(table.listReplacedNames()),
           mapping.fileKey() == null ? null : ColumnNames.normalizeName(mapping.fileKey()),
@@ -76,6 +77,29 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
     }
   }
 
+  /** Refuses a column {@code symbol} that names other keys than the file's name does. */
+  public void checkFileKey(SourceFile file, ColumnMapping mapping) {
+    List<Integer> indexes = ColumnNames.findMatches(mapping.names(), ReadOptions.KEY);
+    String key = mapping.fileKey();
+    if (key == null || indexes.isEmpty() || !mapping.keyIndexes().isEmpty()) {
+      return;
+    }
+    try (TableReader table = TableReader.open(file, options)) {
+      SourceChunk chunk = table.readChunk(indexes);
+      if (chunk == null) {
+        return;
+      }
+      SourceColumn symbols = chunk.decoder().apply(indexes.getFirst());
+      if (IntStream.range(0, chunk.rowCount())
+          .mapToObj(symbols::getText)
+          .anyMatch(text -> text != null && !ColumnNames.trimText(text).equals(key))) {
+        throw file.createError(
+            "its new column 'symbol' has other keys than '%s', which the stored --key-from-filename gives it. Pass --key symbol with the other flags, or --spec NAME if the file's name is the key"
+                .formatted(key));
+      }
+    }
+  }
+
   /** It may read rows of {@code table}. */
   public void checkLayout(TableReader table, ColumnMapping mapping) {
     table
@@ -90,7 +114,15 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
 
   private void checkHeader(TableReader table, ColumnMapping mapping) {
     List<String> names = normalizeNames(table.listReplacedNames());
-    if (layout == null || layout.replacedHeader().isEmpty() || given.headerRows() != null) {
+    // The only value column of a series' own file is often named after that series.
+    boolean isSingleSeries =
+        mapping.fileKey() != null
+            && mapping.valueIndexes().size() == 1
+            && mapping.names().size() == mapping.eventTimeIndexes().size() + 1;
+    if (layout == null
+        || layout.replacedHeader().isEmpty()
+        || given.headerRows() != null
+        || isSingleSeries) {
       return;
     }
     List<String> expectedNames = layout.replacedHeader();
@@ -102,8 +134,8 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
       throw table
           .getFile()
           .createError(
-              "its header is %.600s, but the stored --column-names replaced %.600s. Name the columns in their new order with --column-names"
-                  .formatted(names, expectedNames));
+              "its header is %.600s, but the stored --column-names replaced %.600s. Name the columns in their new order with --column-names, or pass --header-rows %d if only their names have changed"
+                  .formatted(names, expectedNames, options.getHeaderRowCount()));
     }
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.ingest.table;
 
 import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -125,10 +126,11 @@ final class DelimitedReader implements FormatReader {
   public List<String> listReplacedNames() {
     return options.columnNames().isEmpty()
         ? List.of()
-        : header.skippedRows().stream()
-            .filter(row -> row.hasColumnNames(columnNames.size()))
-            .flatMap(row -> row.getNames().stream())
-            .toList();
+        : header.skippedRows().reversed().stream()
+            .filter(row -> row.canNameColumns(columnNames.size()))
+            .max(Comparator.comparingLong(HeaderRow::countDistinctNames))
+            .map(HeaderRow::listUndatedNames)
+            .orElse(List.of());
   }
 
   @Override

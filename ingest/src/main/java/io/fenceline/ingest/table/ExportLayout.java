@@ -1,6 +1,7 @@
 package io.fenceline.ingest.table;
 
 import io.fenceline.client.ingest.ReadOptions;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -32,10 +33,18 @@ public final class ExportLayout {
         && names.subList(0, DELETED_INDEX + 1).equals(ReadOptions.DEFAULT_NAMES);
   }
 
+  /**
+   * Also accepts columns before them, such as the index with which a data frame saves an export.
+   */
+  public static boolean containsExportNames(List<String> names) {
+    return Collections.indexOfSubList(names, ReadOptions.DEFAULT_NAMES) >= 0;
+  }
+
   /** Returns the index of an export's visible times, or -1. */
   public static int findVisibleTimeIndex(List<String> names) {
-    int index = DELETED_INDEX + 1;
-    return hasExportNames(names)
+    int start = Collections.indexOfSubList(names, ReadOptions.DEFAULT_NAMES);
+    int index = start + DELETED_INDEX + 1;
+    return start >= 0
             && names.size() > index
             && List.of(VISIBLE_TIME, ESCAPED_VISIBLE_TIME).contains(names.get(index))
         ? index

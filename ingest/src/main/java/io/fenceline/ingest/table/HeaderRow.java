@@ -2,7 +2,6 @@ package io.fenceline.ingest.table;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -17,7 +16,7 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
   private static final Pattern VALUE_START = Pattern.compile("[+-]?\\p{Sc}?\\.?\\d");
 
   private static final Pattern DATE_START = Pattern.compile("\\d{1,4}([-/.])\\d\\d?\\1\\d");
-  private static final Pattern CALENDAR_DATE = Pattern.compile(DATE_START.pattern() + "|\\d{8}");
+  private static final Pattern CALENDAR_DATE = Pattern.compile(DATE_START.pattern() + "+|\\d{8}");
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d++([.,]\\d++)?");
 
   /** Parses the last row of {@code block}. */
@@ -58,16 +57,20 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
     return getCell(index).split("[.,]", 2)[0].length();
   }
 
-  /**
-   * Tells whether this row can name {@code columnCount} columns. A title is narrower or has a date,
-   * and a row of units or tickers repeats a cell.
-   */
-  boolean hasColumnNames(int columnCount) {
-    List<String> names = getNames().stream().filter(name -> !name.isEmpty()).toList();
-    return cells.size() >= columnCount
-        && 2 * names.size() > columnCount
-        && Set.copyOf(names).size() == names.size()
-        && names.stream().noneMatch(name -> CALENDAR_DATE.matcher(name).find());
+  /** Tells whether this row can name {@code columnCount} columns. A title is narrow, or padded. */
+  boolean canNameColumns(int columnCount) {
+    return (width == cells.size() || width >= columnCount)
+        && 2 * getNames().stream().filter(name -> !name.isEmpty()).count() > columnCount;
+  }
+
+  /** A row of units or tickers has fewer than the row of names. */
+  long countDistinctNames() {
+    return getNames().stream().filter(name -> !name.isEmpty()).distinct().count();
+  }
+
+  /** Returns the names without their dates, which change with each delivery. */
+  List<String> listUndatedNames() {
+    return getNames().stream().map(name -> CALENDAR_DATE.matcher(name).replaceAll("#")).toList();
   }
 
   /**

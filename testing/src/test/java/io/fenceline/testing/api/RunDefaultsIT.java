@@ -158,6 +158,21 @@ class RunDefaultsIT {
   }
 
   @Test
+  void notesTheWindowThatALaggingDatasetCostsASparseInput() {
+    importRows("timely", createDailyRows(2, 5, 16));
+    importRows("lagging", createDailyRows(2, 4, 16));
+    importRows("ratios", List.of("2020-01-01T00:00Z,2020-01-01T00:00Z,3"), "--sparse");
+    String text =
+        "input timely\ninput ratios\nbar 1d\noutput x = last(timely.price) / adjustment_factor(ratios.price)";
+
+    sealSnapshot("timely", "lagging", "ratios");
+    assertThat(runFlow(text).stderr()).contains("The sparse input 'ratios'");
+
+    sealSnapshot("timely", "ratios");
+    assertThat(runFlow(text).stderr()).doesNotContain("The sparse input");
+  }
+
+  @Test
   void refusesRunOfNoWindows() {
     importRows("one_row", createDailyRows(2, 2, 16));
     sealSnapshot("one_row");

@@ -197,7 +197,9 @@ class SecondDeliveryIT {
     }
     if (!names.contains("known_time") && hasNames) {
       Delivery correction = plain.addColumn("known_time", "2024-01-04T00:00:00Z");
-      differences.add(new Difference("known times", correction, source != Source.UNITS, 2));
+      differences.add(
+          new Difference(
+              "known times", correction, source != Source.UNITS && source != Source.DELAY, 2));
     }
     Delivery headerless = plain.withRows(new ArrayList<>(rows));
     headerless.rows().remove(rows.size() - 2);

@@ -394,7 +394,10 @@ class SourceSpecIT {
     String flags = "--event-time-shift 1m --null-value=-999 --known-delay 0s";
     requireStatus(importText("dated", "symbol,event_time,x\nA,2024-01-02T10:00Z,1", flags));
 
-    requireStatus(importText("dated", formatDefaultRow(2, "-999"), "--repeats revisions"));
+    assertThat(importText("dated", formatDefaultRow(2, "-999"), "--repeats revisions").stderr())
+        .contains("--spec NAME", "--key symbol");
+    requireStatus(
+        importText("dated", formatDefaultRow(2, "-999"), "--repeats revisions --spec default"));
 
     assertThat(exportRows("dated"))
         .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-02T10:01:00Z ");
@@ -451,7 +454,8 @@ class SourceSpecIT {
     requireStatus(
         importFiles("fred", flags, cluster.writeFile("GDP.csv", format.formatted("GDP"))));
 
-    requireStatus(importFiles("fred", "", cluster.writeFile("CPI.csv", format.formatted("CPI"))));
+    requireStatus(
+        importFiles("fred", "", cluster.writeFile("jobs.csv", format.formatted("UNRATE"))));
 
     assertThat(exportRows("fred")).hasSize(2);
   }
@@ -534,6 +538,92 @@ class SourceSpecIT {
     requireStatus(importText("mixed_releases", formatDefaultRow(3, "a"), "--type x=string"));
     assertThat(exportRows("mixed_releases"))
         .containsExactly("A 2024-01-02T10:01:00Z 0", "A 2024-01-03T10:01:00Z a");
+  }
+
+  @Test
+  void readsAnExportThatADataFrameSavedWithItsIndexAsItIs() {
+    requireStatus(importText("indexed", formatDefaultRow(2, "1"), "--event-time-shift 1m"));
+    String text = exportText("indexed").replace("symbol,", ",symbol,").replace("\n", "\n0,");
+
+    assertThat(requireStatus(importText("indexed", text, ""))).contains("No new rows");
+  }
+
+  @Test
+  void refusesANewSymbolColumnThatContradictsTheFilesName() {
+    String flags = "--key-from-filename --event-time Date --timezone UTC --known-delay 0s";
+    requireStatus(importFiles("own_key", flags, cluster.writeFile("AB.csv", "Date\n2024-01-02")));
+    String text = "symbol,Date\nCD,2024-01-03";
+
+    assertThat(importFiles("own_key", "", cluster.writeFile("fixes.csv", text)).stderr())
+        .contains("other keys than 'fixes'");
+    requireStatus(importFiles("own_key", "", cluster.writeFile("CD.csv", text)));
+  }
+
+  @Test
+  void storesANewTimeFlagOfAFileThatContradictsAStoredFlag() {
+    requireStatus(importText("moved", formatRow(2, "a"), PLAIN_FLAGS + " --encoding latin1"));
+
+    requireStatus(
+        importText("moved", formatRow(3, "\u00e9"), PLAIN_FLAGS.replace("UTC", "Asia/Tokyo")));
+
+    assertThat(importText("moved", formatRow(4, "a"), "").stderr()).contains("[default, source-2]");
+  }
+
+  @Test
+  void refusesToChangeASpecificationByAFileThatOmitsOneOfItsColumns() {
+    String text = "Ticker,Date,x,y\nA,2024-01-02,1,2";
+    requireStatus(importText("short", text, PLAIN_FLAGS + " --columns x,y"));
+
+    assertThat(importText("short", formatRow(3, "1"), "--spec default --null-value 0").stderr())
+        .contains("no column 'y'");
+    requireStatus(importText("short", formatRow(3, "1"), "--spec default"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          twice  | 1 | Day,Bid,Size,Ask,Size            | Day,Ask,Size,Bid,Size            | false
+          dates  | 1 | Day,a 20240102,b,c,d             | Day,a 20240103,b,c,d             | true
+          dated  | 1 | Day,a 20240102,b,c,d             | Day,b,a 20240103,c,d             | false
+          rnames | 1 | a,b,c,d                          | b,a,c,d                          | false
+          titled | 2 | Prices,of,2 Jan 2024,,/t,a,b,c,d | Prices,of,3 Jan 2024,,/t,a,b,c,d | true
+          units  | 2 | t,a,b,c,d/date,USD,USD,USD,USD   | t,b,a,c,d/date,USD,USD,USD,USD   | false
+          """)
+  void comparesOnlyTheNamesOfAReplacedHeader(
+      String name, int rowCount, String first, String second, boolean isAccepted) {
+    String dataset = "header_" + name;
+    String flags = "--column-names event_time,symbol,b,c,d --known-delay 0s --header-rows ";
+    String row = "\n2024-01-0%dT10:00Z,A,1,2,3\n";
+    requireStatus(
+        importText(dataset, first.replace('/', '\n') + row.formatted(2), flags + rowCount));
+
+    assertThat(importText(dataset, second.replace('/', '\n') + row.formatted(3), "").stderr())
+        .contains(isAccepted ? "Imported 1 rows" : "the stored --column-names replaced");
+  }
+
+  @Test
+  void asksForWhichSourceAFileIsACorrection() {
+    requireStatus(importText("whose", formatRow(2, "1"), PLAIN_FLAGS));
+    String vintage = "--key Ticker --event-time Date --timezone Asia/Tokyo --known-at 2024-01-04";
+    requireStatus(importText("whose", formatRow(3, "1"), vintage));
+
+    assertThat(importText("whose", formatRow(2, "2"), "--known-at 2024-01-05").stderr())
+        .contains("[default, source-2]");
+  }
+
+  @Test
+  void revertDropsTheLayoutThatASpecificationOfAnEarlierReleaseHasRecorded() {
+    requireStatus(importText("learned", formatRow(2, "1"), PLAIN_FLAGS));
+    deleteSpecs("learned");
+    String snapshotId = cluster.runCli("snapshot", "seal", "learned").requireOutput();
+    requireStatus(importText("learned", formatRow(3, "1"), ""));
+    assertThat(cluster.getClient().listSpecs("learned").getFirst().layout()).isNotNull();
+
+    cluster.runCli("dataset", "revert", "learned", "--to", snapshotId).requireOutput();
+
+    assertThat(cluster.getClient().listSpecs("learned").getFirst().layout()).isNull();
   }
 
   private static InputStream openText(String text) {
