@@ -65,6 +65,32 @@ def test_backtest_agrees_with_numpy_and_with_a_replay(client, pca_plugin):
     assert replay.get_hashes() == run.get_hashes()
 
 
+def test_a_slow_call_does_not_stall_its_task(cluster, client, tmp_path):
+    source = tmp_path / "slow.py"
+    source.write_text(
+        "# operator: slow\n# arguments: x\n# outputs: value\nimport time\n"
+        "def slow(table):\n"
+        "    time.sleep(12)  # The scheduler revokes a task after 10 s without progress.\n"
+        "    return {'key': table['key'], 'value': table['x'].to_numpy()}\n"
+    )
+    client.add_plugin("slow", source)
+    times = [pd.Timestamp("2024-01-01 12:00", tz="UTC")]
+    client.import_frame(
+        "slow_daily", {"symbol": ["A"], "event_time": times, "known_time": times, "ret": [1.5]}
+    )
+    snapshot = client.seal_snapshot("slow_daily", frontier="2024-01-02")
+
+    run = client.run_flow(
+        "plugin slow\ninput slow_daily\nbar 1d\noutput x = slow_value(last(slow_daily.ret), 1)",
+        snapshot=snapshot,
+    )
+
+    assert run.to_pandas()["x"].tolist() == [1.5]
+    attempts = cluster.run_cli("runs", "attempts", run.run_id)
+    assert "completed" in attempts
+    assert "revoked" not in attempts
+
+
 def test_stream_survives_the_loss_of_each_worker(cluster, client):
     generator = np.random.default_rng(2)
     is_stopped = threading.Event()

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.trace.PluginWaits;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding.SourceDataset;
@@ -21,6 +22,7 @@ import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskFlow;
 import io.fenceline.worker.task.TaskOutput;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +42,12 @@ record TaskRunner(
 
   void runAttempt(TaskAttempt attempt) {
     try (var _ = Trace.start()) {
-      attempt.setRunQueueReader(Trace.getRunQueueReader());
+      LongSupplier runQueue = Trace.getRunQueueReader();
+      attempt.setRunQueueReader(runQueue);
+      if (!plans.getFlow(attempt.getAssignment().run().flow()).definition().plugins().isEmpty()) {
+        // Any of its threads, or a shared column's, can make the call.
+        attempt.setRunQueueReader(() -> runQueue.getAsLong() + PluginWaits.getTotalNanos());
+      }
       var task =
           new TaskContext(
               attempt,

@@ -48,6 +48,9 @@ public final class Trace implements AutoCloseable {
 
     @Override
     public void close() {
+      if (phase == Phase.PLUGIN) {
+        PluginWaits.addWaiters(-1);
+      }
       if (trace != null && parent != null) {
         trace.readClocks();
         trace.span = parent;
@@ -100,6 +103,9 @@ public final class Trace implements AutoCloseable {
   }
 
   public static Span enterPhase(Phase phase) {
+    if (phase == Phase.PLUGIN) {
+      PluginWaits.addWaiters(1);
+    }
     Trace trace = CURRENT.get();
     if (trace == null) {
       return new Span(null, null, phase);

@@ -111,7 +111,8 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /**
    * The work that an attempt has done, in units that are comparable within one run.
    *
-   * @param runQueueNanos the time that its thread has waited for a core
+   * @param runQueueNanos the time that its thread has waited for a core, or its worker for a
+   *     plug-in if its flow has any
    */
   record AttemptProgress(
       Lease lease, long workUnitCount, long runQueueNanos, boolean isWaitingForMemory) {}

@@ -4,7 +4,9 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.core.memory.MemoryUse;
+import io.fenceline.core.trace.PluginWaits;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
@@ -217,6 +219,7 @@ public final class BlockService implements AutoCloseable {
   public long getProgressCount() {
     return getScanProgressCount()
         + memoryPool.getWaitMillis()
+        + PluginWaits.getTotalNanos() / Times.MILLISECOND
         + columns.getProgressCount()
         + fetchedBlockCount.sum()
         + owners.getProgressCount();
