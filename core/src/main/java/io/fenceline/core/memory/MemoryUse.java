@@ -44,6 +44,8 @@ public enum MemoryUse {
 
   /** The cells that the records of one bar revise. */
   REVISED_CELLS(50),
+  /** A worker's compiled flows, and separately their fragments and their joint columns. */
+  CACHED_PLANS(5),
   /** The distinct string values of one aggregator. */
   AGGREGATOR_STRINGS(25),
   /** The folded bars that one replay's evaluator has yet to read. */

@@ -3,8 +3,6 @@ package io.fenceline.worker.bars;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.flow.FlowDefinition;
@@ -15,10 +13,12 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.ColumnChoice;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.input.PlanHolderCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts each flow into fragments once. Thread-safe. */
@@ -63,12 +63,18 @@ final class FragmentCache {
       ContentHash definitionHash, ColumnChoice choice, @Nullable String isolationKey) {}
 
   private final PlanCache plans;
-  private final Cache<CacheKey, Fragments> fragments =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FLOW_COUNT).build();
+  private final PlanHolderCache<CacheKey, Fragments> fragments =
+      new PlanHolderCache<>(
+          MAX_FLOW_COUNT,
+          each ->
+              listPlans(
+                  Stream.concat(Stream.of(each.root), each.unsplitRoot.stream()), each.columns));
 
   /** By the definition of a group's first run. */
-  private final Cache<CacheKey, Column> jointColumns =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_GROUP_COUNT).build();
+  private final PlanHolderCache<CacheKey, Column> jointColumns =
+      new PlanHolderCache<>(
+          MAX_GROUP_COUNT,
+          each -> listPlans(Stream.of(each.fragment()), each.fragment().indexColumns()));
 
   FragmentCache(PlanCache plans) {
     this.plans = plans;
@@ -77,9 +83,9 @@ final class FragmentCache {
   Fragments getFragments(Key key) {
     ColumnChoice choice = key.getChoice();
     Plan plan = plans.getPlan(key.flow());
-    return fragments.get(
+    return fragments.getValue(
         new CacheKey(ContentHash.of(key.flow().definition()), choice, key.isolationKey()),
-        _ -> {
+        () -> {
           Fragment root = planRoot(plan, key);
           Optional<Fragment> unsplit =
               StagedFragments.findUnsplitFragment(plan, root, choice.sharedNodeIds());
@@ -87,6 +93,12 @@ final class FragmentCache {
           unsplit.ifPresent(fragment -> columns.putAll(fragment.indexColumns()));
           return new Fragments(root, unsplit, columns);
         });
+  }
+
+  private static List<Plan> listPlans(Stream<Fragment> roots, Map<ContentHash, Column> columns) {
+    return Stream.concat(roots, columns.values().stream().map(Column::fragment))
+        .map(Fragment::plan)
+        .toList();
   }
 
   private Fragment planRoot(Plan plan, Key key) {
@@ -104,9 +116,9 @@ final class FragmentCache {
     FlowDefinition definition = FlowDefinition.decode(flow.definition());
     ContentHash firstHash =
         ContentHash.of(definition.withParameters(parameters.getFirst()).encode());
-    return jointColumns.get(
+    return jointColumns.getValue(
         new CacheKey(firstHash, choice, null),
-        _ -> {
+        () -> {
           List<Plan> members =
               parameters.stream()
                   .map(each -> plans.compileFlow(definition.withParameters(each).encode()).plan())

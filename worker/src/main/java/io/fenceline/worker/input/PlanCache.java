@@ -1,7 +1,5 @@
 package io.fenceline.worker.input;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -11,13 +9,14 @@ import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.FlowDescriptor;
+import java.util.List;
 
 /** Compiles each definition once. Thread-safe. */
 public final class PlanCache {
   private static final int MAX_PLAN_COUNT = 64;
 
-  private final Cache<ContentHash, CompiledFlow> flows =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_PLAN_COUNT).build();
+  private final PlanHolderCache<ContentHash, CompiledFlow> flows =
+      new PlanHolderCache<>(MAX_PLAN_COUNT, flow -> List.of(flow.plan()));
 
   private final TreeScorers scorers;
 
@@ -44,9 +43,9 @@ public final class PlanCache {
 
   /** The key is not the flow's id, which stays the same when its calendar changes. */
   public CompiledFlow compileFlow(byte[] encodedDefinition) {
-    return flows.get(
+    return flows.getValue(
         ContentHash.of(encodedDefinition),
-        _ -> {
+        () -> {
           FlowDefinition definition = FlowDefinition.decode(encodedDefinition);
           return FlowCompiler.compile(definition, definition::listCalendarChanges, scorers);
         });

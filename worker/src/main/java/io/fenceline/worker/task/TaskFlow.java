@@ -37,6 +37,10 @@ public final class TaskFlow {
   private final CalendarClient calendars;
   private final TimeSource clock;
   private RunSpec run;
+
+  /** Also keeps the flow in {@link PlanCache} while the attempt runs. */
+  private CompiledFlow compiled;
+
   private Plan plan;
   private Map<ContentHash, List<CalendarChange>> changesByKey;
   private long fixedTime = Long.MIN_VALUE;
@@ -48,9 +52,9 @@ public final class TaskFlow {
     this.plans = plans;
     this.calendars = calendars;
     run = attempt.getAssignment().run();
-    CompiledFlow stored = plans.getFlow(run.flow());
-    plan = stored.plan();
-    changesByKey = stored.definition().groupCalendarChanges();
+    compiled = plans.getFlow(run.flow());
+    plan = compiled.plan();
+    changesByKey = compiled.definition().groupCalendarChanges();
     if (run.mode() == RunMode.LIVE ? !calendars.isCurrent(changesByKey) : !fixLastWindow()) {
       reload();
     }
@@ -85,7 +89,7 @@ public final class TaskFlow {
 
   /** Moves to the newest version of the calendars. */
   void reload() {
-    FlowDefinition previous = plans.getFlow(run.flow()).definition();
+    FlowDefinition previous = compiled.definition();
     FlowDefinition definition = previous.withCalendarChanges(calendars::readChanges);
     if (run.mode() != RunMode.LIVE) {
       // No change since the submission applies to its windows.
@@ -93,7 +97,8 @@ public final class TaskFlow {
       definition = definition.withRowCalendars(schedule, previous.listRowCalendars(schedule));
     }
     run = run.withFlow(run.flow().withDefinition(definition.encode()));
-    plan = plans.getPlan(run.flow());
+    compiled = plans.getFlow(run.flow());
+    plan = compiled.plan();
     changesByKey = definition.groupCalendarChanges();
     fixedTime = Long.MIN_VALUE;
     if (run.mode() != RunMode.LIVE && !fixLastWindow() && !calendars.isCurrent(changesByKey)) {
