@@ -19,13 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Computes one output of a Python function, and checks that a sample of its calls is repeatable.
+ * Computes one output of a Python function. It repeats each call on another worker, or else in
+ * another sandbox, and compares the results.
  */
 final class PythonKernel implements TableKernel {
   private static final long MAX_CELL_COUNT = 1 << 23;
-
-  /** Of this many calls, the first is repeated on another worker, or else in another sandbox. */
-  private static final int CHECK_INTERVAL = 16;
 
   private static final int MAX_CACHED_VALUE_COUNT = 1 << 20;
   private static final int MIN_ENTRY_WEIGHT = 256;
@@ -45,7 +43,6 @@ final class PythonKernel implements TableKernel {
   private final PythonPlugin plugin;
   private final int outputIndex;
   private final double[] options;
-  private long callCount;
 
   PythonKernel(PythonPlugin plugin, int outputIndex, Options options) {
     this.plugin = plugin;
@@ -90,10 +87,7 @@ final class PythonKernel implements TableKernel {
         return shared.result();
       }
     }
-    PythonCall.Result result =
-        callCount++ % CHECK_INTERVAL == 0
-            ? executeTwice(call)
-            : PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
+    PythonCall.Result result = executeTwice(call);
     addResult(id, result);
     return result;
   }

@@ -170,7 +170,7 @@ class PythonPluginTest {
   }
 
   @Test
-  void comparesItsFirstCallWithAnotherWorkers() {
+  void comparesEachCallWithAnotherWorkers() {
     var repeater = new PythonCallRepeater();
     var callCount = new AtomicInteger();
     try {
@@ -178,9 +178,11 @@ class PythonPluginTest {
         callCount.incrementAndGet();
         return CompletableFuture.completedFuture(Optional.of(repeater.executeCall(call)));
       });
-      assertThat(createKernel(loadPlugin("return {'key': ['B'], 'y': [7]}")).computeValues(TABLE))
-          .containsExactly(Double.NaN, 7);
-      assertThat(callCount).hasValue(1);
+      var kernel = createKernel(loadPlugin("return {'key': ['B'], 'y': [7]}"));
+      for (int count = 1; count <= 3; count++) {
+        assertThat(kernel.computeValues(TABLE)).containsExactly(Double.NaN, 7);
+        assertThat(callCount).hasValue(count);
+      }
 
       repeater.setPeer(_ -> CompletableFuture.completedFuture(Optional.of(ContentHash.ZERO)));
       assertThatThrownBy(() ->
@@ -200,7 +202,7 @@ class PythonPluginTest {
     var repeater = new PythonCallRepeater();
     var callCount = new AtomicInteger();
     try {
-      // Each kernel's first call is repeated.
+      // Each call is repeated.
       repeater.setPeer(call -> {
         callCount.incrementAndGet();
         return CompletableFuture.completedFuture(Optional.of(repeater.executeCall(call)));
