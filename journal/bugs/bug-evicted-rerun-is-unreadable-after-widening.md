@@ -5,4 +5,4 @@
 - **Cause:** An eviction names one source run for all its publications, and the restoration used that run's schema, snapshot, owner and retention.
 - **Fix:** `ResultRestorer.splitByRun` takes each window's run from the provenance that the eviction has always stored, so the evictions of 0.6.0 are readable too. The evictor checks the snapshot of each of those runs; see [the decision](../eviction-records.md).
 - **Test:** `RetentionIT.eachWindowIsRestoredByTheRunThatPublishedIt`.
-- **Cost:** A restoration reads one small blob first, and starts one run for each run that published its windows.
+- **Cost:** A restoration first reads one small blob and its source runs' submissions. [Only equal ones share a run](bug-download-times-out-over-many-restorations.md).

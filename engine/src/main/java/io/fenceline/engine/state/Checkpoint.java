@@ -6,6 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The rows of a flow's states that the windows from {@code window} on read. See
@@ -48,6 +49,14 @@ public record Checkpoint(
 
   public byte[] encode() {
     return Codec.encode(this);
+  }
+
+  /** Tells whether it has as many bars as {@code plan} keeps, or precedes the flow's start. */
+  public boolean hasWholeHistory(Plan plan) {
+    return window < plan.getStartWindow()
+        || IntStream.range(0, rows.size())
+            .allMatch(
+                index -> rows.get(index).size() > plan.getHistory(plan.getStateIds().get(index)));
   }
 
   /** Returns the last bar that is not computed again, which is at least that before the start. */

@@ -22,7 +22,7 @@ interface ResultStorage {
     return publications;
   }
 
-  /** Returns this storage with a listener that runs after each second of a restoration. */
+  /** Returns this storage with a listener that runs about every second during restorations. */
   default ResultStorage withWaitListener(Runnable listener) {
     return this;
   }

@@ -4,21 +4,29 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.cluster.gate.PublicationReader;
+import io.fenceline.cluster.gate.PublicationReader.RunWindows;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has evicted windows computed again, by a run that repeats the submission that published them. No
@@ -33,6 +41,12 @@ public final class ResultRestorer {
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int CONCURRENT_PART_COUNT = 32;
+
+  /** What a restoration takes from its source run, apart from a snapshot that it only names. */
+  private record Recipe(
+      ContentHash definitionHash, RunMode mode, String owner, @Nullable Long retentionNanos) {}
+
   private final GateClient gate;
   private final PublicationReader reader;
 
@@ -44,30 +58,72 @@ public final class ResultRestorer {
   /**
    * Replaces each evicted one of {@code publications}, when it is reached, by the restored ones.
    *
-   * @param waitListener runs after each second of waiting, on the thread that reads the stream
+   * @param waitListener runs about every second while it waits, on the thread that reads the stream
    */
   public Stream<Publication> restorePublications(
       ContentHash flowId, Stream<Publication> publications, Runnable waitListener) {
-    return publications.flatMap(publication ->
-        !publication.isEvicted()
-            ? Stream.of(publication)
-            : splitByRun(flowId, publication).stream()
-                .flatMap(part -> {
-                  awaitRestoration(startRestoration(part), waitListener);
-                  return restorePublications(
-                      flowId, gate.streamPublications(flowId, part.windows()), waitListener);
-                }));
+    var lastCallNanos = new AtomicLong(System.nanoTime());
+    Runnable pacedListener =
+        () -> {
+          if (System.nanoTime() - lastCallNanos.get() >= POLL_INTERVAL.toNanos() / 2) {
+            waitListener.run();
+            lastCallNanos.set(System.nanoTime());
+          }
+        };
+    return publications.flatMap(publication -> {
+      if (!publication.isEvicted()) {
+        return Stream.of(publication);
+      }
+      restoreParts(flowId, publication, pacedListener);
+      return restorePublications(
+          flowId, gate.streamPublications(flowId, publication.windows()), waitListener);
+    });
+  }
+
+  private void restoreParts(ContentHash flowId, Publication evicted, Runnable waitListener) {
+    long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+    splitByRun(flowId, evicted, waitListener).stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_PART_COUNT, this::startRestoration))
+        .gather(Gatherers.windowFixed(CONCURRENT_PART_COUNT))
+        .forEach(runs -> runs.forEach(run -> awaitRestoration(run, deadlineNanos, waitListener)));
   }
 
   /**
-   * Splits an evicted publication so that the source run of each part has published its windows.
-   * The runs of one flow can differ in their schemas, snapshots, calendars, owners and retentions.
+   * Splits an evicted publication so that the source run of each part computes its windows as the
+   * runs that published them did. The runs of one flow can differ in their schemas, calendars,
+   * owners and retentions. Equal reruns give one part.
    */
   List<Publication> splitByRun(ContentHash flowId, Publication evicted) {
+    return splitByRun(flowId, evicted, () -> {});
+  }
+
+  private List<Publication> splitByRun(
+      ContentHash flowId, Publication evicted, Runnable waitListener) {
     long time = requireNonNull(evicted.eviction()).time();
-    return reader.splitByRun(flowId, evicted).stream()
-        .map(part -> Publication.ofEvicted(part.windows(), evicted.blob(), part.runId(), time))
-        .toList();
+    List<RunWindows> sources = reader.splitByRun(flowId, evicted);
+    Iterator<Recipe> recipes =
+        sources.stream()
+            .gather(Gatherers.mapConcurrent(CONCURRENT_PART_COUNT, this::readRecipe))
+            .iterator();
+    List<Publication> parts = new ArrayList<>();
+    Recipe lastRecipe = null;
+    for (RunWindows source : sources) {
+      Recipe recipe = recipes.next();
+      WindowRange windows =
+          recipe.equals(lastRecipe)
+              ? parts.removeLast().windows().span(source.windows())
+              : source.windows();
+      parts.add(Publication.ofEvicted(windows, evicted.blob(), source.runId(), time));
+      lastRecipe = recipe;
+      waitListener.run();
+    }
+    return parts;
+  }
+
+  private Recipe readRecipe(RunWindows source) {
+    RunSpec run = gate.getRunSpec(source.runId());
+    return new Recipe(
+        ContentHash.of(run.flow().definition()), run.mode(), run.owner(), run.retentionNanos());
   }
 
   /**
@@ -116,14 +172,11 @@ public final class ResultRestorer {
             false));
   }
 
-  private void awaitRestoration(RunStatus started, Runnable waitListener) {
-    long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+  private void awaitRestoration(RunStatus started, long deadlineNanos, Runnable waitListener) {
     RunStatus run = started;
     while (run.state() == RunState.RUNNING && deadlineNanos - System.nanoTime() > 0) {
       run = gate.awaitRun(run.runId(), POLL_INTERVAL);
-      if (run.state() == RunState.RUNNING) {
-        waitListener.run();
-      }
+      waitListener.run();
     }
     RunFailure failure = run.failure();
     if (failure != null) {

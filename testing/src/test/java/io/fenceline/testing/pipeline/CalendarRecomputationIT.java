@@ -93,6 +93,24 @@ class CalendarRecomputationIT {
   }
 
   @Test
+  void storedFlowResumesFromNoCheckpointThatLacksBarsOfItsGroups() {
+    client.addCalendar("STATES", formatSessions(1, 18, 11));
+    String text =
+        GROUPED_FLOW
+            .replace(
+                "calendar GROUPS",
+                "calendar STATES\nstart 2024-01-01\nstate x = sum(futures.price)")
+            .replace("cs_sum(sum(futures.price)", "cs_sum(x");
+    Run first = repeatAsVersion5(runThrough(text, 8));
+    cluster.runCli("results", "pin", first.runId()).requireOutput();
+    client.updateCalendar("STATES", formatSessions(21, 21, 15));
+
+    Run second = repeatAsVersion5(runThrough(text, 12));
+
+    cluster.runCli("results", "verify", second.runId()).requireOutput();
+  }
+
+  @Test
   void readerIsRestoredFromTheInputWindowsThatItFirstRead() {
     client.addCalendar("CHAIN", formatSessions(1, 19, 11));
     String header = "calendar CHAIN\nbar 1h\n";

@@ -209,6 +209,23 @@ class RetentionIT {
   }
 
   @Test
+  void oneRunRestoresTheWindowsOfEqualReruns() {
+    FencelineClient client = CLUSTER.getClient();
+    RunRequest.Builder request =
+        createRequest("daily", 19).setFrom(END.minusSeconds(10)).setRetain(Duration.ofSeconds(4));
+    List<Run> runs =
+        Stream.of(8, 6, 4, 2, 0)
+            .map(age -> client.runFlow(request.setTo(END.minusSeconds(age)).build()))
+            .toList();
+    awaitEviction(CLUSTER, runs.getLast());
+    int evictionCount = listPublications(CLUSTER, runs.getLast()).size();
+
+    assertThat(client.readHashes(runs.getLast().runId())).hasSize(10);
+
+    assertThat(listPublications(CLUSTER, runs.getLast())).hasSize(evictionCount);
+  }
+
+  @Test
   void rerunOverEvictedAndNewWindowsIsEvictedAndRestored() {
     FencelineClient client = CLUSTER.getClient();
     RunRequest.Builder request = createRequest("extended", 13).setFrom(END.minusSeconds(100));
