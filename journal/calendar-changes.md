@@ -28,7 +28,7 @@ A batch run fixes its range at submission, so that its window numbers keep their
 
 ## Streams under frequent changes
 
-A stream restarted as soon as it saw a change, even an extension by next year's sessions. On saturated cores the history check changed a calendar faster than a stream could load, so it [published nothing for minutes](bugs/bug-calendar-changes-stall-stream.md).
+A stream restarted as soon as it saw a change, even an extension by next year's sessions. On saturated cores the history check changed a calendar faster than a stream could load, so it [published nothing for minutes](bugs/bug-future-calendar-changes-starve-catching-up-stream.md).
 
 | option | outcome |
 |---|---|

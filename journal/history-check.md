@@ -26,7 +26,7 @@ One expectation of the load was wrong. A move of an alias with `from` can pass a
 | The text ids `7`, `007`, `+7` and `7.0` were one record | Reading the manual | Fixed |
 | A second source with the same columns was read by the first one's specification | The same | Fixed |
 | A row that was cut short passed as a footer | The same | Fixed |
-| A stream with a calendar and states published nothing for 80 to 90 s after a move, while its calendar changed every few seconds | The attempts of a rolling restart, at a load average above 250 | [Fixed](bugs/bug-calendar-changes-stall-stream.md) |
+| A stream with a calendar and states published nothing for 80 to 90 s after a move, while its calendar changed every few seconds | The attempts of a rolling restart, at a load average above 250 | [Fixed](bugs/bug-future-calendar-changes-starve-catching-up-stream.md) |
 
 ## Trials without a find
 
