@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -153,18 +154,7 @@ record KafkaCheckpoint(
   KafkaCheckpoint withTopic(String topic, TopicIdentity identity) {
     var identities = new TreeMap<>(topics);
     identities.put(topic, identity);
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        identities,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount,
-        seenFields,
-        lastRecords,
-        notes,
-        fieldAliases,
-        acceptedGapEnds,
-        compaction);
+    return copyWith(copy -> copy.topics = identities);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -176,18 +166,10 @@ record KafkaCheckpoint(
       boolean isUnchanged = Objects.equals(offsets.put(name, position.offset()), position.offset());
       epochs.compute(name, (_, epoch) -> position.leaderEpoch().orElse(isUnchanged ? epoch : null));
     });
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        offsets,
-        epochs,
-        skippedRecordCount,
-        seenFields,
-        lastRecords,
-        notes,
-        fieldAliases,
-        acceptedGapEnds,
-        compaction);
+    return copyWith(copy -> {
+      copy.nextOffsets = offsets;
+      copy.leaderEpochs = epochs;
+    });
   }
 
   /** Notes each partition's last of {@code records}, which the positions must have passed. */
@@ -204,18 +186,7 @@ record KafkaCheckpoint(
         fingerprints.remove(getPartitionName(partition));
       }
     });
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount,
-        seenFields,
-        fingerprints,
-        notes,
-        fieldAliases,
-        acceptedGapEnds,
-        compaction);
+    return copyWith(copy -> copy.lastRecords = fingerprints);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -226,18 +197,10 @@ record KafkaCheckpoint(
       offsets.remove(getPartitionName(partition));
       epochs.remove(getPartitionName(partition));
     }
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        offsets,
-        epochs,
-        skippedRecordCount,
-        seenFields,
-        lastRecords,
-        notes,
-        fieldAliases,
-        acceptedGapEnds,
-        compaction);
+    return copyWith(copy -> {
+      copy.nextOffsets = offsets;
+      copy.leaderEpochs = epochs;
+    });
   }
 
   /**
@@ -265,48 +228,15 @@ record KafkaCheckpoint(
   KafkaCheckpoint withAcceptedGaps(Map<TopicPartition, Long> endOffsets) {
     var ends = new TreeMap<>(acceptedGapEnds);
     endOffsets.forEach((partition, offset) -> ends.put(getPartitionName(partition), offset));
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount,
-        seenFields,
-        lastRecords,
-        notes,
-        fieldAliases,
-        ends,
-        compaction);
+    return copyWith(copy -> copy.acceptedGapEnds = ends);
   }
 
   KafkaCheckpoint withCompaction(@Nullable Compaction newCompaction) {
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount,
-        seenFields,
-        lastRecords,
-        notes,
-        fieldAliases,
-        acceptedGapEnds,
-        newCompaction);
+    return copyWith(copy -> copy.compaction = newCompaction);
   }
 
   KafkaCheckpoint withSkippedRecord() {
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount + 1,
-        seenFields,
-        lastRecords,
-        notes,
-        fieldAliases,
-        acceptedGapEnds,
-        compaction);
+    return copyWith(copy -> copy.skippedRecordCount = skippedRecordCount + 1);
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
@@ -317,18 +247,10 @@ record KafkaCheckpoint(
   KafkaCheckpoint withFields(Collection<String> names, Map<String, String> aliases) {
     var fields = new TreeSet<>(seenFields);
     fields.addAll(names);
-    return new KafkaCheckpoint(
-        FORMAT_VERSION,
-        topics,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount,
-        fields,
-        lastRecords,
-        notes,
-        aliases,
-        acceptedGapEnds,
-        compaction);
+    return copyWith(copy -> {
+      copy.seenFields = fields;
+      copy.fieldAliases = aliases;
+    });
   }
 
   KafkaCheckpoint withNotes(List<String> addedNotes) {
@@ -337,18 +259,38 @@ record KafkaCheckpoint(
             .distinct()
             .limit(MAX_NOTE_COUNT)
             .toList();
+    return copyWith(copy -> copy.notes = allNotes);
+  }
+
+  private KafkaCheckpoint copyWith(Consumer<Components> change) {
+    var copy = new Components();
+    change.accept(copy);
     return new KafkaCheckpoint(
         FORMAT_VERSION,
-        topics,
-        nextOffsets,
-        leaderEpochs,
-        skippedRecordCount,
-        seenFields,
-        lastRecords,
-        allNotes,
-        fieldAliases,
-        acceptedGapEnds,
-        compaction);
+        copy.topics,
+        copy.nextOffsets,
+        copy.leaderEpochs,
+        copy.skippedRecordCount,
+        copy.seenFields,
+        copy.lastRecords,
+        copy.notes,
+        copy.fieldAliases,
+        copy.acceptedGapEnds,
+        copy.compaction);
+  }
+
+  /** Starts with the components of this checkpoint. */
+  private final class Components {
+    Map<String, TopicIdentity> topics = topics();
+    Map<String, Long> nextOffsets = nextOffsets();
+    Map<String, Integer> leaderEpochs = leaderEpochs();
+    long skippedRecordCount = skippedRecordCount();
+    Set<String> seenFields = seenFields();
+    Map<String, RecordFingerprint> lastRecords = lastRecords();
+    List<String> notes = notes();
+    Map<String, String> fieldAliases = fieldAliases();
+    Map<String, Long> acceptedGapEnds = acceptedGapEnds();
+    @Nullable Compaction compaction = compaction();
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */
