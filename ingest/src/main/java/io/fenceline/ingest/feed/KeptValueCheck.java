@@ -1,19 +1,18 @@
 package io.fenceline.ingest.feed;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.LongRange;
-import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a row of a feed that an imported revision would undo. That revision is known in the future,
- * and {@code --missing-columns keep} has given it the value that the row replaces. Thread-safe.
+ * and omits a column, in which it has kept the value or the null that the row replaces.
+ * Thread-safe.
  */
 final class KeptValueCheck {
-  private static final int MAX_REMEMBERED_SEGMENT_COUNT = 10_000;
+  private static final int MAX_CACHED_COLUMN_COUNT = 50_000;
 
   private record RecordKey(String key, long eventTime, long recordId) {}
 
@@ -37,13 +37,12 @@ final class KeptValueCheck {
 
   private final IngestContext context;
 
-  /** Most segments of the future have no omission, and are read only once. */
-  private final Set<SegmentRef> completeSegments =
-      Collections.newSetFromMap(
-          Caffeine.newBuilder()
-              .maximumSize(MAX_REMEMBERED_SEGMENT_COUNT)
-              .<SegmentRef, Boolean>build()
-              .asMap());
+  /** Most segments of the future omit no column, so they are read only once. */
+  private final Cache<SegmentRef, Schema> schemas =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_COLUMN_COUNT)
+          .weigher((SegmentRef _, Schema schema) -> 1 + schema.columns().size())
+          .build();
 
   KeptValueCheck(IngestContext context) {
     this.context = context;
@@ -64,27 +63,31 @@ final class KeptValueCheck {
     SegmentFilter filter = SegmentFilter.ofKnownTimesAfter(dataset.frontier());
     context.catalog().getManifest(dataset.datasetId(), filter).segments().stream()
         .filter(segment -> segment.statistics().overlapsEventTimes(times.min() - 1, times.max()))
-        .filter(segment -> !completeSegments.contains(segment))
-        .forEach(segment -> addRevisions(segment, dataset, lastRows.keySet(), nextRevisions));
+        .filter(segment -> canOmitColumns(segment, batch))
+        .forEach(
+            segment -> addRevisions(segment, dataset, batch, lastRows.keySet(), nextRevisions));
     return nextRevisions.entrySet().stream()
         .map(each -> compareRow(batch, lastRows.getOrDefault(each.getKey(), 0), each.getValue()))
         .filter(Objects::nonNull)
         .findFirst();
   }
 
+  private boolean canOmitColumns(SegmentRef segment, RecordBatch batch) {
+    Schema schema = schemas.get(segment, _ -> context.loadSegment(segment).getSchema());
+    return schema.indexOf(SourceMetadata.COLUMN_NAMES.name()) >= 0
+        || SourceMetadata.listValueNames(batch.schema()).stream()
+            .anyMatch(name -> schema.indexOf(name) < 0);
+  }
+
   /** Keeps each record's first future revision that omits a column. The later ones copy from it. */
   private void addRevisions(
       SegmentRef reference,
       DatasetInfo dataset,
+      RecordBatch batch,
       Set<RecordKey> keys,
       Map<RecordKey, Revision> nextRevisions) {
-    Segment segment = context.loadSegment(reference);
-    if (segment.getSchema().indexOf(SourceMetadata.COLUMN_NAMES.name()) < 0) {
-      completeSegments.add(reference);
-      return;
-    }
-    RecordBatch rows = segment.readBatch();
-    Schema schema = SourceMetadata.getValueSchema(rows.schema());
+    RecordBatch rows = context.loadSegment(reference).readBatch();
+    Schema schema = SourceMetadata.getValueSchema(batch.schema());
     IntFunction<BitSet> omissions = SourceMetadata.createOmissionReader(rows, schema);
     for (int row = 0; row < rows.rowCount(); row++) {
       if (rows.knownTimes()[row] > dataset.frontier()
@@ -102,11 +105,11 @@ final class KeptValueCheck {
     for (int index : revision.omittedColumns().stream().toArray()) {
       String name = revision.schema().columns().get(index).name();
       Object keptValue = getValue(revision.rows(), revision.row(), name);
-      if (keptValue != null
-          && !batch.deleted()[row]
-          && !keptValue.equals(getValue(batch, row, name))) {
+      if (!batch.deleted()[row]
+          && !revision.rows().deleted()[revision.row()]
+          && !Objects.equals(keptValue, getValue(batch, row, name))) {
         return ("Key '%s' at event_time %s changes its column '%s', but an imported revision with"
-                + " known_time %s has kept the old value, and would restore it. Send the row after"
+                + " known_time %s omits it, and would restore the old value. Send the row after"
                 + " that time, with that revision's values")
             .formatted(
                 batch.getKey(row),

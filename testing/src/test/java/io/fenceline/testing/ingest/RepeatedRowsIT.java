@@ -263,13 +263,23 @@ class RepeatedRowsIT {
   }
 
   @Test
+  void refusesAFedValueThatAKeptNullWouldErase() {
+    sendJsonLines("erasing", "A", "'price': null, 'size': 300").requireOutput();
+    Path revision = writeRows("A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",2");
+    cluster.runCli("import", "erasing", revision, "--missing-columns=keep").requireOutput();
+
+    assertThat(sendJsonLines("erasing", "A", "'price': 3, 'size': 300").stderr())
+        .contains("column 'price'", "would restore the old value");
+  }
+
+  @Test
   void refusesAFedCorrectionThatAKeptValueWouldUndo() {
     sendJsonLines("undoing", "A", "'price': 1, 'size': 300").requireOutput();
     Path revision = writeRows("A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",2");
     cluster.runCli("import", "undoing", revision, "--missing-columns=keep").requireOutput();
 
     assertThat(sendJsonLines("undoing", "A", "'price': 3, 'size': 300").stderr())
-        .contains("column 'price'", "would restore it");
+        .contains("column 'price'", "would restore the old value");
     sendJsonLines("undoing", "A", "'price': 1, 'size': 250").requireOutput();
     sendJsonLines("undoing", "B", "'price': 3, 'size': 300").requireOutput();
   }
