@@ -128,6 +128,26 @@ class RiskModelTest {
   }
 
   @Test
+  void barWithoutMembersKeepsThePositions() {
+    String body =
+        """
+        start 2026-03-05T14:40:00Z
+        let is_closed = bar_index() / 7 == floor(bar_index() / 7)
+        let alpha = if(is_closed, null, 1) * ffill(x, 999)
+        state w = cs_optimize(alpha, [1], [1], 1, budget = 1, cost = 100, previous = prior(w))
+        output change = if(is_closed, w - prior(w), null)
+        output total = if(is_closed, cs_sum(w) + 0 * w, null)
+        """;
+
+    List<WindowRows> windows = computeWindows(14, body);
+
+    assertThat(listValues(windows, 0)).hasSizeGreaterThan(10).containsOnly(0.0);
+    assertThat(listValues(windows, 1)).allMatch(total -> Math.abs(total - 1) < 1e-9);
+    FlowAgreement.assertAgreementOnRandomData(
+        DEFINITIONS + body.replace("cost = 100", "cost = 0.25").replace("999", "99"), KEYS);
+  }
+
+  @Test
   void tenStylesFitBesideMoreGroupsThanARegressionHasRegressors() {
     String styles = IntStream.range(0, 10).mapToObj("lag(a, %d)"::formatted).collect(joining(", "));
     String body =

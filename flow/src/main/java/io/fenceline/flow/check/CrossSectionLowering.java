@@ -155,7 +155,10 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
         : weight;
   }
 
-  /** Fails for a key that has a position and no weight, unless its trades cost nothing. */
+  /**
+   * Fails for a key that has a position and no weight, unless its trades cost nothing. A bar
+   * without any member, such as a holiday, trades nothing.
+   */
   private Term checkPositions(BoundCall call, Term weight) {
     Term previous = getTermOrDefault(call, "previous", 0);
     List<Term> parts = previous.listKeyBoundParts();
@@ -172,19 +175,25 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
         lowering.createElementwise("coalesce", getTermOrDefault(call, "cost", 0), createNumber(1));
     Term isDropped =
         lowering.createElementwise("and", lowering.createElementwise("is_null", weight), cost);
-    Term dropped = lowering.createElementwise("*", position, isDropped);
-    if (call.getOptions().getInt("strict") == 0) {
-      // The flow has asked for the null weights of a bar without a solution.
-      Term memberCount =
-          createCall(
-              OperatorCatalog.getDefinition("cs_count"),
-              List.of(weight),
-              Optional.empty(),
-              Options.NONE);
-      dropped = keepIfPresent(dropped, memberCount);
+    Term memberCount =
+        createCall(
+            OperatorCatalog.getDefinition("cs_count"),
+            List.of(weight),
+            Optional.empty(),
+            Options.NONE);
+    Term dropped = keepIfPresent(lowering.createElementwise("*", position, isDropped), memberCount);
+    Term checked =
+        lowering.createElementwise(
+            "coalesce",
+            weight,
+            lowering.createElementwise(FailureOperators.DROPPED_POSITION, dropped));
+    // Null weights lose only the positions of a state, and strict = 0 asks for them.
+    if (call.getOptions().getInt("strict") == 0 || parts.stream().noneMatch(Term::isPrior)) {
+      return checked;
     }
+    Term held = lowering.createElementwise("if", position, position, createNumber(Double.NaN));
     return lowering.createElementwise(
-        "coalesce", weight, lowering.createElementwise(FailureOperators.DROPPED_POSITION, dropped));
+        "if", lowering.createElementwise("is_null", memberCount), held, checked);
   }
 
   private Term createNumber(double number) {

@@ -138,6 +138,10 @@ public final class Term {
     return parts;
   }
 
+  public boolean isPrior() {
+    return arguments.isEmpty() && createNode(List.of()) instanceof Node.Prior;
+  }
+
   Revisions getRevisions() {
     return revisions;
   }
