@@ -3,6 +3,6 @@
 - **Found by:** a tester, a model.
 - **Symptom:** `0.921` was stored as 921.
 - **Cause:** The pattern of a grouped number accepted any first digit.
-- **Fix:** It needs a first digit other than 0, so the cell is refused.
+- **Fix:** Zeros followed by one group are no grouped number, so the cell is refused. The first fix also refused padded numbers such as `001,234.50`.
 - **Test:** `MisreadTest.refusesAGroupedNumberThatStartsWithZero`.
-- **Cost:** A zero-padded number with groups, such as `012.500`, is refused too.
+- **Cost:** A padded number below 1,000 without a fraction, such as `000.500`, is refused too.

@@ -73,16 +73,6 @@ public final class FeedApi {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPrivate,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String spec,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String keyFileName) {
-    public OpenProducerRequest(
-        String dataset,
-        String producerId,
-        String sessionId,
-        boolean resume,
-        @Nullable Repeats repeats,
-        boolean isPrivate) {
-      this(dataset, producerId, sessionId, resume, repeats, isPrivate, null, null);
-    }
-
     public static OpenProducerRequest of(String dataset, String producerId, String sessionId) {
       return Records.createRecord(OpenProducerRequest.class, dataset, producerId, sessionId);
     }

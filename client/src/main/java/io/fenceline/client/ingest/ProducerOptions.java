@@ -22,10 +22,6 @@ public record ProducerOptions(
     @Nullable String keyFileName) {
   public static final ProducerOptions DEFAULT = Records.createRecord(ProducerOptions.class);
 
-  public ProducerOptions(@Nullable Repeats repeats, boolean isPrivate, boolean disablesPacing) {
-    this(repeats, isPrivate, disablesPacing, null);
-  }
-
   public ProducerOptions withRepeats(@Nullable Repeats value) {
     return Records.replaceComponent(this, "repeats", value);
   }

@@ -39,11 +39,12 @@ final class TextValues {
     declaredTypes = options.types();
     hasDecimalComma = options.decimalComma();
     thousandsSeparator = requireNonNullElse(options.thousandsSeparator(), "");
+    // 0.921 is a fraction in another format, whereas 001.234 is a padded number.
     groupedNumber =
         thousandsSeparator.isEmpty()
             ? null
             : Pattern.compile(
-                "[+-]?[1-9]\\d{0,2}(?:%s\\d{3})++(?:[%s]\\d*)?"
+                "[+-]?(?!0++%1$s\\d{3}$)\\d{1,3}(?:%1$s\\d{3})++(?:[%2$s]\\d*)?"
                     .formatted(Pattern.quote(thousandsSeparator), hasDecimalComma ? "," : "."));
   }
 

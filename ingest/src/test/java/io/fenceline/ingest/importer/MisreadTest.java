@@ -503,11 +503,15 @@ class MisreadTest {
         new ImportFixture("'decimal_comma': true, 'thousands_separator': '.'").withKnownDelay("0s");
     String format = "symbol;event_time;x\nA;2024-01-02T10:00Z;1.434,5\nB;2024-01-02T10:00Z;%s\n";
 
-    for (String number : List.of("0.921", "-0.921", "012.500")) {
+    for (String number : List.of("0.921", "-0.921", "00.500")) {
       assertThatThrownBy(() -> fixture.importText(format.formatted(number)))
           .hasMessageContaining("'%s' is not a number", number);
     }
     assertThat(fixture.importText(format.formatted("0,921")).getLast()).contains("0.921");
+    assertThat(fixture.importText(format.formatted("001.234,5").replace('B', 'C')))
+        .singleElement()
+        .asString()
+        .contains("1234.5");
   }
 
   @Test

@@ -108,7 +108,7 @@ class FeedIT {
         connection
             .call(
                 FeedApi.OPEN,
-                new OpenProducerRequest("pipelined", "p", "s", false, Repeats.REVISIONS, false))
+                OpenProducerRequest.of("pipelined", "p", "s").withRepeats(Repeats.REVISIONS))
             .fenceToken();
     IntFunction<AppendResult> append =
         sequence ->
@@ -192,7 +192,7 @@ class FeedIT {
         connection
             .call(
                 FeedApi.OPEN,
-                new OpenProducerRequest("unnamed", "p", "s", false, Repeats.REVISIONS, false))
+                OpenProducerRequest.of("unnamed", "p", "s").withRepeats(Repeats.REVISIONS))
             .fenceToken();
     Path config = cluster.getDirectory().getClientConfigFile();
 
@@ -368,8 +368,7 @@ class FeedIT {
     long token =
         connection
             .call(
-                FeedApi.OPEN,
-                new OpenProducerRequest(name, "p", "s", false, Repeats.REVISIONS, false))
+                FeedApi.OPEN, OpenProducerRequest.of(name, "p", "s").withRepeats(Repeats.REVISIONS))
             .fenceToken();
     String withId = "symbol,event_time,record_id,price\n%s,2024-01-02T10:00:00Z,5,1.5\n";
     String withoutId = "symbol,event_time,price\nA,2024-01-02T10:00:00Z,2.5\n";
@@ -601,8 +600,7 @@ class FeedIT {
   }
 
   private static long openProducer(String sessionId) {
-    var request =
-        new OpenProducerRequest("protocol", "p", sessionId, false, Repeats.REVISIONS, false);
+    var request = OpenProducerRequest.of("protocol", "p", sessionId).withRepeats(Repeats.REVISIONS);
     return cluster.getClient().getConnection().call(FeedApi.OPEN, request).fenceToken();
   }
 

@@ -274,7 +274,7 @@ class FeedRepeatIT {
 
   private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
     var request =
-        new OpenProducerRequest(dataset, producerId, sessionId, false, Repeats.REVISIONS, false);
+        OpenProducerRequest.of(dataset, producerId, sessionId).withRepeats(Repeats.REVISIONS);
     ProducerState state = cluster.getClient().getConnection().call(FeedApi.OPEN, request);
     return AppendRequest.of(dataset, producerId, state.fenceToken(), state.nextSequence());
   }

@@ -407,8 +407,8 @@ class LivePipelineIT {
         .getConnection()
         .call(
             FeedApi.OPEN,
-            new FeedApi.OpenProducerRequest(
-                "bids", "idle", "s", false, ImportApi.Repeats.RECORDS, false));
+            FeedApi.OpenProducerRequest.of("bids", "idle", "s")
+                .withRepeats(ImportApi.Repeats.RECORDS));
     pipelines.startStream(
         "flow bid\ninput bids\nbar 200ms\noutput x = latest(bids.price, 1h)", null);
     Run run =
