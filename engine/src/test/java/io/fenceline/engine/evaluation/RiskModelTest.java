@@ -144,7 +144,11 @@ class RiskModelTest {
     assertThat(listValues(windows, 0)).hasSizeGreaterThan(10).containsOnly(0.0);
     assertThat(listValues(windows, 1)).allMatch(total -> Math.abs(total - 1) < 1e-9);
     FlowAgreement.assertAgreementOnRandomData(
-        DEFINITIONS + body.replace("cost = 100", "cost = 0.25").replace("999", "99"), KEYS);
+        DEFINITIONS
+            + body.replace("cost = 100", "cost = 0.25")
+                .replace("999", "99")
+                .replace("14:40", "14:00"),
+        KEYS);
   }
 
   @Test
