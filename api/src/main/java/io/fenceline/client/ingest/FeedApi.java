@@ -127,7 +127,8 @@ public final class FeedApi {
       @Nullable Repeats repeats,
       @Nullable Integer batchIntervalMillis,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ImportApi.SourceSpec> specs,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasTimesOfDay) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasTimesOfDay,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPrivate) {
     public FeedSchema {
       specs = List.copyOf(requireNonNullElse(specs, List.of()));
     }

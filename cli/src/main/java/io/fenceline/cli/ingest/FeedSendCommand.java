@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportClient;
@@ -30,6 +31,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
@@ -119,8 +121,7 @@ public final class FeedSendCommand extends ClientCommand {
         sendFile.accept(SourceFile.of(file.toString(), file));
       }
       if (privacy.isSet()) {
-        // The flag applies also to valid input without rows.
-        var _ = feed.openProducer();
+        feed.makePrivate();
       }
     } catch (EOFException e) {
       throw new FencelineException(
@@ -191,7 +192,24 @@ public final class FeedSendCommand extends ClientCommand {
       openProducer().appendBatch(batch);
     }
 
-    FeedProducer openProducer() {
+    /** Applies {@code --private} to valid input without rows, which must not make history live. */
+    void makePrivate() {
+      if (producer != null || schema.isPrivate()) {
+        return;
+      }
+      try {
+        var change =
+            new DatasetApi.AccessChange(dataset, null, true, List.of(), List.of(), List.of());
+        client.getConnection().call(DatasetApi.CHANGE_ACCESS, change);
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+        var _ = openProducer();
+      }
+    }
+
+    private FeedProducer openProducer() {
       if (producer == null) {
         producer =
             client.openProducer(

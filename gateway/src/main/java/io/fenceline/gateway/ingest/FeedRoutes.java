@@ -38,6 +38,8 @@ import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.catalog.ProducerInfo;
@@ -87,7 +89,12 @@ final class FeedRoutes implements RouteGroup {
         context.catalog().call(new GetBatchInterval(dataset)),
         request.withSpecs() ? SpecRegistry.describeSpecs(context, dataset) : List.of(),
         request.midnight() != null
-            && StoredTimesOfDay.hasOtherTime(context, dataset, Times.toNanos(request.midnight())));
+            && StoredTimesOfDay.hasOtherTime(context, dataset, Times.toNanos(request.midnight())),
+        context
+            .catalog()
+            .find(new CatalogQuery.GetAccess(dataset))
+            .filter(DatasetAccess::isPrivate)
+            .isPresent());
   }
 
   private ProducerState openProducer(HttpCall call, OpenProducerRequest request) {

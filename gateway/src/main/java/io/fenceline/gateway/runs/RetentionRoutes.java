@@ -29,7 +29,7 @@ public final class RetentionRoutes implements RouteGroup {
       ClusterClients cluster, FlowRegistry registry, DatasetGuard guard, StorageUsage usage) {
     this.cluster = cluster;
     this.guard = guard;
-    pins = new PinAdmission(cluster.gate(), usage);
+    pins = new PinAdmission(cluster, usage);
     evictions =
         PeriodicTask.start(
             "result-eviction",

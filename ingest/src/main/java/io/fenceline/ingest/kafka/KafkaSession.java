@@ -173,6 +173,7 @@ final class KafkaSession {
     } catch (FencelineException e) {
       if (records.size() == 1
           && !e.getErrorCode().isRetryable()
+          && !(e instanceof SchemaRegistryClient.OutageException)
           && e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN) {
         registry.getBlockingRecords().saveFailure(source, records.getFirst(), e.getMessage());
       }

@@ -25,6 +25,15 @@ final class SchemaRegistryClient {
   private static final int MAX_RESPONSE_BYTE_COUNT = 4 << 20;
   private static final String CREDENTIALS_PROPERTY = "basic.auth.user.info";
 
+  /** The registry has not answered for a schema. That is no reason to drop its record. */
+  static final class OutageException extends FencelineException {
+    private static final long serialVersionUID = 1;
+
+    OutageException(String message, Exception cause) {
+      super(ErrorCode.INVALID_ARGUMENT, message, cause);
+    }
+  }
+
   private final KafkaSource source;
   private final String url;
   private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
@@ -58,15 +67,18 @@ final class SchemaRegistryClient {
         case "AVRO" ->
             Optional.of(AvroConverter.parseWriterSchema(response.path("schema").asString()));
         default ->
-            throw new IOException(
+            throw new IllegalArgumentException(
                 "its type is %s, but only AVRO and JSON are read".formatted(type));
       };
-    } catch (IOException | JacksonException | AvroRuntimeException | IllegalArgumentException e) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Cannot read schema %d from %s: %s".formatted(id, url, e.getMessage()),
-          e);
+    } catch (IOException | JacksonException e) {
+      throw new OutageException(describeFailure(id, e), e);
+    } catch (AvroRuntimeException | IllegalArgumentException e) {
+      throw new FencelineException(ErrorCode.INVALID_ARGUMENT, describeFailure(id, e), e);
     }
+  }
+
+  private String describeFailure(int id, Exception failure) {
+    return "Cannot read schema %d from %s: %s".formatted(id, url, failure.getMessage());
   }
 
   private JsonNode fetchResponse(int id) throws IOException {
@@ -84,6 +96,9 @@ final class SchemaRegistryClient {
           "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
     }
     try {
+      if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+        throw new IllegalArgumentException("the HTTP status is 404");
+      }
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
         throw new IOException("the HTTP status is " + connection.getResponseCode());
       }

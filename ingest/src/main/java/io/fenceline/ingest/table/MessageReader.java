@@ -3,6 +3,7 @@ package io.fenceline.ingest.table;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.StringDictionary;
@@ -20,7 +21,9 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.NullNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads messages as the rows of one table. JSON is read as JSON Lines, and typed fields become the
@@ -296,10 +299,32 @@ final class MessageReader implements FormatReader {
   }
 
   private static String formatCell(JsonNode cell) {
-    return switch (getCellType(cell)) {
-      case FLOAT, DOUBLE -> Double.toString(cell.doubleValue());
-      case DECIMAL -> cell.decimalValue().toPlainString();
-      case INTEGER, BOOLEAN, STRING -> cell.isString() ? cell.stringValue() : cell.toString();
-    };
+    if (cell.isFloatingPointNumber()) {
+      return formatNumber(cell);
+    }
+    return cell.isString() ? cell.stringValue() : widenNumbers(cell).toString();
+  }
+
+  /** Gives the JSON text of an array or object the numbers that a JSON message would have. */
+  private static JsonNode widenNumbers(JsonNode node) {
+    var nodes = JsonNodeFactory.instance;
+    if (node.isObject()) {
+      ObjectNode object = nodes.objectNode();
+      node.properties()
+          .forEach(field -> object.set(field.getKey(), widenNumbers(field.getValue())));
+      return object;
+    }
+    if (node.isArray()) {
+      return nodes.arrayNode().addAll(node.valueStream().map(MessageReader::widenNumbers).toList());
+    }
+    return node.isFloat() || node.isBigDecimal()
+        ? Codec.getJsonMapper().readTree(formatNumber(node))
+        : node;
+  }
+
+  private static String formatNumber(JsonNode number) {
+    return number.isBigDecimal()
+        ? number.decimalValue().toPlainString()
+        : Double.toString(number.doubleValue());
   }
 }

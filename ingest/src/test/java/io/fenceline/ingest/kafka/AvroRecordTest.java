@@ -118,6 +118,20 @@ class AvroRecordTest {
   }
 
   @Test
+  void spellsTheNumbersOfAnArrayAsInJson() throws IOException {
+    String field = "{'name':'levels','type':{'type':'array','items':%s}}";
+    String decimal = "{'type':'bytes','logicalType':'decimal','precision':18,'scale':8}";
+    var topic =
+        new TopicFixture("", Schema.of())
+            .sendAvro(field.formatted("'float'"), List.of(List.of(1.1f)))
+            .sendAvro(
+                field.formatted(decimal),
+                List.of(List.of(new BigDecimal("0.00000001"), new BigDecimal("1.00000000"))));
+
+    assertThat(topic.listValues("levels")).containsExactly("[1.100000023841858]", "[1.0E-8,1.0]");
+  }
+
+  @Test
   void storesBytesOnlyAsText() throws IOException {
     String field = "{'name':'price','type':'bytes'}";
     var values = List.of(ByteBuffer.wrap(new byte[] {0x27, 0x60}));

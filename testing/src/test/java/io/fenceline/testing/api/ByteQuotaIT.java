@@ -5,6 +5,12 @@ import static io.fenceline.testing.api.ApiCluster.runCliAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,6 +101,20 @@ class ByteQuotaIT {
       await().atMost(Duration.ofMinutes(1)).until(() -> getResultBytes(user) == 0);
     }
 
+    // A pin counts also while nothing restores its windows.
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::kill);
+    var client = new FencelineClient(ClientConfig.read(user));
+    client.getConnection().call(RunApi.PIN_RESULTS, new RunApi.RunReference(runIds.getFirst()));
+    client
+        .getConnection()
+        .call(RunApi.LIST_RUNS, RunApi.ListRunsRequest.ALL.withState(Run.State.RUNNING))
+        .runs()
+        .stream()
+        .filter(run -> run.owner().equals("paula"))
+        .forEach(run -> client.cancelRun(run.runId()));
+    workers.forEach(cluster::startNode);
+    assertFailure(runCliAs(user, "results", "pin", runIds.getLast()), 1, "QUOTA_EXCEEDED");
     runCliAs(user, "results", "pin", runIds.getFirst()).requireOutput();
 
     assertFailure(runCliAs(user, "results", "pin", runIds.getLast()), 1, "QUOTA_EXCEEDED");

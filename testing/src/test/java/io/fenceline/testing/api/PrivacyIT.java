@@ -54,6 +54,15 @@ class PrivacyIT {
     runCliAs(alice, "feed", "send", "quiet", empty, "--private").requireOutput();
 
     assertIsPrivate("quiet");
+    runCliAs(
+            alice,
+            "import",
+            "history",
+            cluster.writeFile("rows.csv", HEADER + ROW.formatted("A", 2, 1)))
+        .requireOutput();
+    runCliAs(alice, "feed", "send", "history", empty, "--private").requireOutput();
+    assertIsPrivate("history");
+    assertThat(cluster.getClient().getDataset("history").isLive()).isFalse();
   }
 
   @Test

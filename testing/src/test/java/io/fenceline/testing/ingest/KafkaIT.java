@@ -194,6 +194,20 @@ class KafkaIT {
     assertThat(Recordings.exportColumn(cluster, "evolved", "price")).containsExactly("1.5", "2.5");
   }
 
+  @Test
+  void resumeDropsNoRecordWhileTheRegistryIsDown() throws IOException {
+    sendValues("outage", addPrefix(1, encodeTrade(createTradeSchema(""), 1, 1.5)));
+    HttpServer registry = startRegistry(Map.of());
+    registry.stop(0);
+    addSource("outage", "--schema-registry=http://localhost:" + registry.getAddress().getPort());
+    Recordings.waitUntil(() -> String.valueOf(getStatus("outage").error()).contains("schema 1"));
+
+    assertThat(getStatus("outage").error()).doesNotContain("kafka resume");
+    assertThat(cluster.runCli("kafka", "resume", "outage", "outage").stderr())
+        .contains("has not stopped");
+    cluster.runCli("kafka", "remove", "outage", "outage").requireOutput();
+  }
+
   private static Schema createTradeSchema(String extraFields) {
     String text =
         """
