@@ -279,7 +279,13 @@ final class ValueExplainer {
         new ResultSource(
             binding.reference(), run, true, upstream.getSchedule(), columns, WindowRange.ALL);
     String key = binding.isSummary() ? Upstream.WINDOW_KEY : rowKey;
-    long from = plan.getEarliestEventTime(input, window);
+    // A buffer can reach windows that no run had to publish or keep.
+    long from =
+        plan.hasStates()
+            ? Math.max(
+                plan.getEarliestEventTime(input, window),
+                plan.getEarliestReadTime(input, plan.getStartWindow()))
+            : plan.getEarliestReadTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);
     var versions = new VersionCollector(plan, input, window, limit, false);
     if (input.keys() != null && !input.keys().contains(key)) {

@@ -129,11 +129,16 @@ class CalendarRecomputationIT {
                 .setRetain(RETENTION)
                 .build());
     List<String> expected = pipelines.readRows(reader.runId());
+    Object[] explain = {
+      "results", "explain", reader.runId(), "--key=ES:H", "--window=2024-01-14T10:00Z"
+    };
+    String explanation = cluster.runCli(explain).requireOutput();
 
     client.updateCalendar("CHAIN", formatSessions(21, 21, 14));
     pipelines.awaitEviction(reader);
 
     assertThat(pipelines.readRows(reader.runId())).isEqualTo(expected).isNotEmpty();
+    assertThat(cluster.runCli(explain).requireOutput()).isEqualTo(explanation);
   }
 
   private static Run runThrough(String text, int day) {
