@@ -47,6 +47,8 @@ Testers found that the first solver published weights far off their constraints 
 
 The wrong weights of the second and fifth rows met their constraints, so a check of those alone would not have found them. The last three failures are errors and not weights. I did not find their cause.
 
+On a busy machine, 1,400 bars of 3,000 assets, 10 factors and 68 groups took 4.2 and 5.7 s, against 3.6 and 4.0 s with the first solver. That includes generating them, and was measured before the final checks were added.
+
 I considered projecting the first solver's weights onto the constraints. That repairs neither the stalls nor an active set that was chosen under a wide tolerance, so I did not build it. The first solver stays for stored flows.
 
 ## What is left
