@@ -61,6 +61,7 @@ The scheduler used to subtract the steps from a worker's whole capacity. With th
 - **Replaced aggregators piled up.** A host closed them only when the newest had caught up, which on saturated cores was never. They filled the account. A host now runs at most two.
 - **Reporting pins made standbys oscillate.** A standby's own pin got it shed, and it was placed again 2 s later. Brief reservations are no longer reported.
 - **The fallback was not bounded either.** The generated test killed both workers in its final batch run. A scan assumed one revision for 16 rows, but one row of a `latest` revises every bar: its estimate for 1,000 keys was 32 KB. Scans now reserve revisions as they find them.
+- **Blocks in small parts were slower than the feed.** With another seed, a scan of 60 corrected aggregates exceeded the pool, and the task loaded a few windows at a time. The stream had not caught up after 3 minutes. A refused stream now replays the recording at the first shortage of a scan.
 
 ## Cost
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -36,9 +37,19 @@ class StreamMemoryIT {
   private static final int KEY_COUNT = 1_000;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
+  private List<String> workerOptions = List.of();
+
   @AutoClose
   private final TestCluster cluster =
-      TestCluster.builder().coordinators(1).stores(1).workers(2).workerHeapMegabytes(128).start();
+      TestCluster.builder()
+          .coordinators(1)
+          .stores(1)
+          .workers(2)
+          .workerHeapMegabytes(128)
+          .extraOptions(node ->
+              new ExtraOptions(
+                  node.role() == NodeRole.WORKER ? workerOptions : List.of(), List.of()))
+          .start();
 
   private final FencelineClient client = cluster.getClient();
   private final List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
@@ -69,6 +80,10 @@ class StreamMemoryIT {
 
     // A stream that has waited for memory runs once the others have stopped.
     awaitStreams(/* stopsStreams= */ true);
+    // On the small heaps, the batch run of the wide flow loads a few windows at a time, for
+    // minutes.
+    workerOptions = List.of("-Xmx950m");
+    restartWorkers();
     StreamChecks.assertStreamsEqualBatch(client, flowsByRunId);
   }
 

@@ -54,15 +54,29 @@ public final class BarLoader {
   private final BlockService service;
   private final InputServices inputs;
   private final long maxByteCount;
+  private final int maxReplanCount;
 
   /**
    * {@code maxByteCount} limits the bars, and the columns, that each thread of a task holds beyond
    * those that it must have.
    */
   public BarLoader(BlockService service, InputServices inputs, long maxByteCount) {
+    this(service, inputs, maxByteCount, MAX_REPLAN_COUNT);
+  }
+
+  private BarLoader(
+      BlockService service, InputServices inputs, long maxByteCount, int maxReplanCount) {
+    this.maxReplanCount = maxReplanCount;
     this.service = service;
     this.inputs = inputs;
     this.maxByteCount = maxByteCount;
+  }
+
+  /**
+   * Returns a loader that fails at the first shortage of memory, instead of loading small parts.
+   */
+  public BarLoader withoutReplanning() {
+    return new BarLoader(service, inputs, maxByteCount, 0);
   }
 
   /**
@@ -228,7 +242,7 @@ public final class BarLoader {
             plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
       } catch (RuntimeException | Error e) {
         fetcher.closeAfterFailure();
-        if (replanCount == MAX_REPLAN_COUNT || !isShortage(e)) {
+        if (replanCount == maxReplanCount || !isShortage(e)) {
           throw e;
         }
         LOGGER.info("Run {} is planned again: {}", task.getRun().runId(), e.getMessage());

@@ -134,6 +134,10 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
         usesReplay -> {
           if (usesReplay) {
             replayDriver.computeWindowsThrough(task, lastWindow);
+          } else if (supply == BarSupply.BLOCKS_OR_REPLAY) {
+            // Parts of a few windows each can be slower than the feed.
+            new BatchDriver(batchDriver.barLoader().withoutReplanning())
+                .computeWindowsThrough(task, lastWindow);
           } else {
             batchDriver.computeWindowsThrough(task, lastWindow);
           }
