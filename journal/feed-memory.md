@@ -23,7 +23,7 @@ Heap histograms of the last script, on release 0.6.0's code, gave the size of an
 | 157 | 565 MB | 3.5 MB, as byte arrays grew with the backlog |
 | 171 | 906 MB | 5.2 MB |
 
-`FeedSizes` gives 3.7 MB for that case, and queued batches are reserved by their sizes.
+`FeedSizes` gives about 3.2 MB for that case, and queued batches are reserved by their sizes.
 
 ## Options
 

@@ -194,6 +194,14 @@ final class FeedMemory {
       }
     }
 
+    /** Tells whether new work of {@code newByteCount} fits only once this holder is closed. */
+    boolean blocksSuccessor(long newByteCount) {
+      synchronized (FeedMemory.this) {
+        long freeByteCount = computeFreeBytes(true);
+        return newByteCount > freeByteCount && newByteCount <= freeByteCount + byteCount;
+      }
+    }
+
     /** Releases its memory for good. */
     @Override
     public void close() {

@@ -27,7 +27,7 @@ final class FeedSizes {
   private static final int SCAN_BYTE_COUNT = 256 << 10;
 
   /** A cell in the lists that grow while its step is built. */
-  private static final int BUILT_CELL_BYTE_COUNT = 32;
+  private static final int BUILT_CELL_BYTE_COUNT = 24;
 
   private FeedSizes() {}
 
@@ -50,7 +50,7 @@ final class FeedSizes {
     return ENTRY_BYTE_COUNT + slotCount / 4 + (long) Double.BYTES * cellCount;
   }
 
-  /** Returns the size of an aggregator, with the steps that its logs must keep. */
+  /** Returns the size of an aggregator. Its logs outlive it, and are counted as steps. */
   static long computeAggregatorBytes(
       Map<Series, Demand> demands, int datasetCount, int slotCount, int partitionCount) {
     long byteCount =
@@ -60,21 +60,19 @@ final class FeedSizes {
     for (List<Series> scan : Series.groupByScan(demands)) {
       Set<String> keys = requireNonNull(demands.get(scan.getFirst())).keys();
       int shardCount = keys == null ? AggregatorContext.MAX_SHARD_COUNT : 1;
-      // Each shard has a row for the new bar, and one for revisions.
+      // Each shard has a row for the new bar, and with a lookback one for revisions.
+      long rowCount = requireNonNull(demands.get(scan.getFirst())).horizon() == 0 ? 1 : 2;
       long seriesByteCount =
-          2L * shardCount * Double.BYTES * slotCount
-              + (StepLog.MIN_STEP_COUNT + BUILT_CELL_BYTE_COUNT / Double.BYTES)
-                  * computeStepBytes(keys, slotCount);
+          rowCount * shardCount * Double.BYTES * slotCount
+              + BUILT_CELL_BYTE_COUNT / Double.BYTES * computeStepBytes(keys, slotCount);
       byteCount += (long) shardCount * SCAN_BYTE_COUNT + scan.size() * seriesByteCount;
     }
     return byteCount;
   }
 
-  /** Returns the size of a mirror, with the steps that its logs must keep. */
+  /** Returns the size of a mirror, with one step of each series on its way to the logs. */
   static long computeMirrorBytes(Collection<Demand> demands, int keyCount) {
     return (long) KEY_BYTE_COUNT * keyCount
-        + demands.stream()
-            .mapToLong(demand -> StepLog.MIN_STEP_COUNT * computeStepBytes(demand.keys(), keyCount))
-            .sum();
+        + demands.stream().mapToLong(demand -> computeStepBytes(demand.keys(), keyCount)).sum();
   }
 }

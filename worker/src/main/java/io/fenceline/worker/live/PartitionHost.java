@@ -93,6 +93,7 @@ final class PartitionHost implements RunningAggregator.Listener {
         // The downloads take seconds, in which more streams may join.
         loader.prefetchRecordings();
         RecordingLoader currentLoader = createLoader();
+        freeMemoryFor(currentLoader);
         var aggregator = new RunningAggregator(currentLoader, keys, this);
         LOGGER.info(
             "Loaded {} series of partition {} in {} ms",
@@ -256,6 +257,11 @@ final class PartitionHost implements RunningAggregator.Listener {
       aggregators.removeFirst().close();
     }
     return aggregators.size() <= 1;
+  }
+
+  /** The next aggregator resumes at this host's time, so its streams only wait for its load. */
+  private synchronized void freeMemoryFor(RecordingLoader loader) {
+    aggregators.removeIf(aggregator -> aggregator.tryYieldMemory(loader));
   }
 
   private synchronized RecordingLoader createLoader() {

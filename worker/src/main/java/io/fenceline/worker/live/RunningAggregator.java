@@ -109,15 +109,30 @@ final class RunningAggregator {
 
   /** Reserves for an eighth more than {@code slotCount}, so that new keys rarely need more. */
   private void reserveSlots(int slotCount, boolean isNewWork) {
-    reservedSlotCount = slotCount + slotCount / 8;
+    reservedSlotCount = addSpareSlots(slotCount);
     heap.resize(
-        FeedSizes.computeAggregatorBytes(
-            loader.demands(),
-            loader.inputs().size(),
-            reservedSlotCount,
-            loader.partition().keys().count()),
+        computeByteCount(loader, reservedSlotCount),
         isNewWork,
         "The aggregator of %d series and %d keys".formatted(loader.demands().size(), slotCount));
+  }
+
+  private static int addSpareSlots(int slotCount) {
+    return slotCount + slotCount / 8;
+  }
+
+  private static long computeByteCount(RecordingLoader source, int slotCount) {
+    return FeedSizes.computeAggregatorBytes(
+        source.demands(), source.inputs().size(), slotCount, source.partition().keys().count());
+  }
+
+  /** Closes it, and returns true, if an aggregator of {@code successor} fits only in its place. */
+  boolean tryYieldMemory(RecordingLoader successor) {
+    if (!heap.blocksSuccessor(computeByteCount(successor, addSpareSlots(keys.getSlotCount())))) {
+      return false;
+    }
+    close();
+    heap.close();
+    return true;
   }
 
   private void releaseMemory() {

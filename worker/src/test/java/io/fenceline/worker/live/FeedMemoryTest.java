@@ -89,6 +89,16 @@ class FeedMemoryTest {
   }
 
   @Test
+  void aHolderYieldsOnlyToASuccessorThatFitsInItsPlace() {
+    FeedMemory.Holder running = memory.openLastingHolder();
+    running.resize(5_000, /* isNewWork= */ true, "An aggregator");
+
+    assertThat(running.blocksSuccessor(3_000)).isFalse();
+    assertThat(running.blocksSuccessor(6_000)).isTrue();
+    assertThat(running.blocksSuccessor(9_000)).isFalse();
+  }
+
+  @Test
   void failsWorkThatCanNeverFit() {
     assertThatThrownBy(() -> memory.openLastingHolder().resize(9_000, true, "An aggregator"))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);
