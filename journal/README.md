@@ -52,6 +52,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Live streams
 
+- [One account for the live feed's memory](feed-memory.md)
 - [Folding the feed once, in bounded memory](live-partitions.md)
 - [Revisions, standbys and the start of many streams](live-revisions.md)
 - [Publishing a step's windows together](joint-commits.md)
@@ -69,6 +70,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Language
 
+- [The look-ahead check lists what is safe](look-ahead-check.md)
+- [Results that do not depend on a calendar's longest session](calendar-maxima.md)
 - [Refusing lags that can look ahead](bugs/bug-backtest-looks-ahead.md)
 - [The compiler: one plan on every node](compiler.md)
 - [Changing an operator's bytes](language-versions.md)
@@ -87,6 +90,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Imports
 
+- [One specification for each file](one-specification-for-each-file.md)
+- [Avro keeps its types, and no Kafka record is lost silently](kafka-typed-avro.md)
 - [The import pipeline](import-pipeline.md)
 - [Import speed](import-speed.md)
 - [Files that were misread silently](silent-misreads.md)
@@ -118,6 +123,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Storage
 
+- [What an eviction records, and what it may use](eviction-records.md)
+- [Noticing a store's failed disk](failed-disks.md)
 - [Store layout and repair](store-layout.md). *Partly superseded by [disk-path](disk-path.md).*
 - [The disk path](disk-path.md). *Partly superseded by [disk-order](disk-order.md) and [result-path](result-path.md).*
 - [The order of writes on a slow disk](disk-order.md). *Partly superseded by [disk-window](disk-window.md).*

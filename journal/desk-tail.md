@@ -72,3 +72,19 @@ the large run timed out.
    was not tried again; [two earlier trials](cold-start.md) gained little.
 5. **Memory.** Nothing in the host cache expires below its limit, which is 51 GB on this machine.
 6. **The result path** still copies each byte several times in a store.
+
+## After the first fixes of 0.7.0
+
+Three trials of `--warm-up 60 --seconds 50 --drain 20 --no-check` ran at commit 49652e0f on 32 idle vCPUs, to see whether the fixes break the desk. No run or stream failed. They did not alternate with another build, and checked no values.
+
+| seconds | seed 801 | seed 802 | seed 803 |
+|---|---|---|---|
+| interactive p50; p99 | 0.17; 0.48 | 0.17; 0.52 | 0.18; 0.67 |
+| sweep | 4.1 | 6.8 | 6.9 |
+| slowest risk; minute; large | 3.8; 1.9; 10 | 4.0; 1.4; 15 | 4.1; 1.6; 14 |
+| lag p99 | 0.37 | 0.39 | 0.17 |
+| recovery after the burst | 9.3 | 12 | 9.4 |
+| first window p50 | 21 | 1.9 | 2.3 |
+| steal | 0.3% | 0.1% | 2.8% |
+
+The recovery was 0 to 12 s in earlier trials, and is now never under 9 s. The first window of seed 801 was on a cold machine. Neither was investigated.

@@ -48,10 +48,21 @@ An earlier trial ran while the machine was out of memory, and lagged by up to 49
 
 `benchmarks/rolling_upgrade.sh` builds the second release, and upgrades a cluster with the whole feed, 500 streams and 0.6 interactive runs a second. In two trials, no run or stream failed. The greatest lags were 0.97 and 1.39 s, both in the 10 s in which the second worker was drained and restarted. The gateways' restarts stayed under 0.41 s, and the raise, which only the second trial's load outlasted, under 0.36 s.
 
+## The first real neighbours
+
+Release 0.7.0 is the first that must run beside its predecessor. Its early changes were written as if 0.6.0 were unreleased, and [broke that](bugs/bug-coordinator-halts-on-log-of-0-6-0.md) in several ways.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How other nodes learn the level | A new query, which a leader of 0.6.0 cannot decode | A component of the heartbeat's reply, which is absent until the raise. `cluster upgrade` waits for one more heartbeat |
+| Appended primitive components | Boxing each one, which every change would have to remember | The encoder omits 0 and false |
+| A cluster that was stopped and started as a whole | Waiting for `cluster upgrade`, with the fixes of values off until then | `cluster up` raises the level if it has started every node itself. A cluster of several hosts still needs the command |
+
+**Wrong guess:** that the encoding already left such components out. The format's page said that an absent one reads as 0, and only [a trial with the real release](bugs/bug-rolling-upgrade-halts-old-nodes.md) showed that it was never absent.
+
 ## What is left
 
-- No two real releases exist that work together. Nothing but the benchmark checks the [rules for the next one](../docs/formats/versions.md#neighbouring-releases).
-- Only coordinators know the level. The release that first needs it elsewhere must add it to the heartbeat's reply.
+- CI has no build of the previous release, so only trials by hand check the [rules for neighbours](../docs/formats/versions.md#neighbouring-releases).
 - No upgrade has run beside the desk's sweeps, risk, minute or large runs.
 - A gateway that is killed, or stopped without a drain, still delays subscribers by seconds if the next one is cold.
 - A cleanly stopped coordinator still [cannot vote](bugs/bug-restart-beside-down-coordinator-has-no-quorum.md) while another of three is down.
