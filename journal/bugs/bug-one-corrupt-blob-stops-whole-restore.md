@@ -5,4 +5,4 @@
 - **Cause:** `BackupRestorer` checked for missing blobs after each page. Two other kinds of damage had the same reach: a flipped bit in a pack's list hid the whole pack, and an unreadable sector ended the restore.
 - **Fix:** The restore copies every intact blob, writes the others to `missing-blobs.txt`, and only then fails. It tries the entries of a damaged list, since each blob's hash is verified anyway. An unreadable sector reads as zeros.
 - **Test:** `RestoredWorkIT.restoresEveryIntactBlobOfADamagedBackup`, with damage in a blob and in a list. The unreadable sector has no test.
-- **Cost:** None measured. A flipped bit in a list's sizes still hides the later blobs of that pack, and one in its count hides all.
+- **Cost:** None measured. A flipped bit in a list's sizes still hides the later blobs of that pack.

@@ -41,11 +41,33 @@ final class BackupPack {
   private BackupPack() {}
 
   /**
-   * Returns the entries of a list whose checksum is wrong. A restore can try them, because it
-   * verifies each blob's hash.
+   * Returns the entries of a list whose checksum or count is wrong. A restore can try them, because
+   * it verifies each blob's hash.
    */
   static List<Entry> salvageEntries(PackStorage storage, StoredPack pack) {
-    return readList(storage, pack.name(), pack.byteCount(), false).stream()
+    if (!pack.name().endsWith(SUFFIX) || pack.byteCount() < FOOTER_BYTE_COUNT) {
+      return List.of();
+    }
+    int tailByteCount =
+        (int) Math.min(pack.byteCount(), MAX_ENTRY_COUNT * ENTRY_BYTE_COUNT + FOOTER_BYTE_COUNT);
+    ByteBuffer tail =
+        ByteBuffer.wrap(
+            storage.readRange(pack.name(), pack.byteCount() - tailByteCount, tailByteCount));
+    int listEnd = tailByteCount - FOOTER_BYTE_COUNT;
+    long listStart = listEnd - (long) tail.getInt(listEnd) * ENTRY_BYTE_COUNT;
+    // Unless a size is damaged, the list starts where its entries account for the whole file.
+    long remainingByteCount = pack.byteCount() - FOOTER_BYTE_COUNT;
+    for (int end = listEnd;
+        end >= ENTRY_BYTE_COUNT && remainingByteCount > 0;
+        end -= ENTRY_BYTE_COUNT) {
+      remainingByteCount -=
+          ENTRY_BYTE_COUNT + Integer.toUnsignedLong(tail.getInt(end - Integer.BYTES));
+      listStart = remainingByteCount == 0 ? end - ENTRY_BYTE_COUNT : listStart;
+    }
+    if (listStart < 0 || listStart > listEnd) {
+      return List.of();
+    }
+    return decodeEntries(tail.limit(listEnd).position((int) listStart)).stream()
         .takeWhile(entry ->
             entry.byteCount >= 0
                 && entry.byteCount <= BlobRef.MAX_BYTE_COUNT
@@ -59,13 +81,12 @@ final class BackupPack {
     for (int readCount = 0;
         entries.isEmpty() && readCount < BackupObjects.MAX_READ_COUNT;
         readCount++) {
-      entries = readList(storage, pack.name(), pack.byteCount(), true);
+      entries = readList(storage, pack.name(), pack.byteCount());
     }
     return entries;
   }
 
-  private static List<Entry> readList(
-      PackStorage storage, String name, long size, boolean verifiesChecksum) {
+  private static List<Entry> readList(PackStorage storage, String name, long size) {
     if (name.matches("[0-9a-f]{64}") && size <= BlobRef.MAX_BYTE_COUNT) {
       return List.of(new Entry(ContentHash.parse(name), 0, (int) size));
     }
@@ -81,13 +102,15 @@ final class BackupPack {
     }
     ByteBuffer list =
         ByteBuffer.wrap(storage.readRange(name, listOffset, entryCount * ENTRY_BYTE_COUNT));
+    return computeChecksum(list.array()) == footer.getInt() ? decodeEntries(list) : List.of();
+  }
+
+  private static List<Entry> decodeEntries(ByteBuffer list) {
     List<Entry> entries = new ArrayList<>();
-    if (!verifiesChecksum || computeChecksum(list.array()) == footer.getInt()) {
-      for (long offset = 0; list.hasRemaining(); offset += entries.getLast().byteCount) {
-        byte[] hash = new byte[ContentHash.BYTE_COUNT];
-        list.get(hash);
-        entries.add(new Entry(ContentHash.fromBytes(hash), offset, list.getInt()));
-      }
+    for (long offset = 0; list.hasRemaining(); offset += entries.getLast().byteCount) {
+      byte[] hash = new byte[ContentHash.BYTE_COUNT];
+      list.get(hash);
+      entries.add(new Entry(ContentHash.fromBytes(hash), offset, list.getInt()));
     }
     return entries;
   }

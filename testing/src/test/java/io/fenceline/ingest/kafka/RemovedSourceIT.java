@@ -46,7 +46,7 @@ class RemovedSourceIT {
   @BeforeAll
   static void startServers(@TempDir Path directory) throws IOException {
     broker = new KafkaBroker(directory);
-    cluster = TestCluster.builder().withoutFaults().coordinators(1).gateways(1).workers(0).start();
+    cluster = TestCluster.builder().coordinators(1).gateways(1).workers(0).start();
     cluster.listNodes(NodeRole.GATEWAY).forEach(NodeProcess::kill);
     context = IngestContext.open(cluster.getContext());
     registry = new KafkaRegistry(context.catalog());

@@ -67,7 +67,7 @@ class FlowInputIT {
 
   @BeforeAll
   static void importTicks() {
-    cluster = TestCluster.builder().withoutFaults().coordinators(1).stores(1).start();
+    cluster = TestCluster.builder().coordinators(1).stores(1).start();
     pipelines = new Pipelines(cluster);
     var random = new SplittableRandom(1);
     var versions = new ArrayList<RecordVersion>();

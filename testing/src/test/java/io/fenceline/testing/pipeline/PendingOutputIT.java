@@ -34,14 +34,7 @@ class PendingOutputIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster =
-        TestCluster.builder()
-            .withoutFaults()
-            .coordinators(1)
-            .stores(1)
-            .workers(1)
-            .gateways(1)
-            .start();
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateways(1).start();
     gate = ClusterClients.create(cluster.getContext()).gate();
     var pipelines = new Pipelines(cluster);
     pipelines.importDays("prices", 1, 1);
