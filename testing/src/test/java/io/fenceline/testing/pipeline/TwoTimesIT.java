@@ -133,7 +133,8 @@ class TwoTimesIT {
                   .path("skipped_row_count")
                   .asInt())
           .isEqualTo(3);
-      cluster.runCli("import", format, file).requireOutput();
+      assertThat(cluster.runCli("import", format, file).stderr()).contains("--known-time");
+      cluster.runCli("import", format, file, "--known-time=known_time").requireOutput();
       cluster.runCli("snapshot", "seal", format).requireOutput();
       assertThat(client.getDataset(format).columns())
           .isEqualTo(client.getDataset("exported").columns());
