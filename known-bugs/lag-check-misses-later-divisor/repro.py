@@ -1,4 +1,3 @@
-# ruff: noqa: E501
 """The look-ahead check accepts a lagged cross-section that is divided by a later price.
 
 The control writes lag(first_release(...), 1).
@@ -46,7 +45,8 @@ def create_rows() -> pd.DataFrame:
 def main() -> None:
     generator = np.random.default_rng(1)
     rows, shape = create_rows(), (DAY_COUNT, KEY_COUNT)
-    # First releases are noise. A revision comes 3 hours after the close, and the next close reacts to it.
+    # First releases are noise. A revision comes 3 hours after the close, and the next close reacts
+    # to it.
     is_revised, revised_values = (
         generator.random(shape) < REVISED_FRACTION,
         2 * generator.normal(size=shape),
@@ -82,7 +82,8 @@ def main() -> None:
             profits = run.to_pandas().groupby("window_end")["profit"].mean().dropna()
             sharpe_ratio = profits.mean() / profits.std() * 252**0.5
             print(
-                f"{statement!r} has a Sharpe ratio of {sharpe_ratio:.2f}, and the notes {run.status.notes}"
+                f"{statement!r} has a Sharpe ratio of {sharpe_ratio:.2f}, and the notes "
+                f"{run.status.notes}"
             )
             if abs(sharpe_ratio) > 3 and not any(
                 "first_release" in note for note in run.status.notes

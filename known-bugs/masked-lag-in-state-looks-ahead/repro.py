@@ -1,5 +1,5 @@
-# ruff: noqa: E501
-"""A state or first_release hides a restated lag from the look-ahead check if it also reads the current bar.
+"""A state or first_release hides a restated lag from the look-ahead check if it also reads the
+current bar.
 
 The control writes lag(first_release(...), 1).
 """
@@ -27,8 +27,10 @@ let signal = {MARK}(last(estimates.surprise))
 let weight = {MARK}(cs_zscore(last(estimates.surprise)))
 """
 STATEMENTS = [
-    "start 2014-01-02\nstate held = if(close > 1, lag(signal, 1), 0)\noutput profit = cs_sum(held * ret)",
-    "start 2014-01-02\nstate held = lag(signal, 1) / close\noutput profit = cs_sum(held * diff(close, 1))",
+    "start 2014-01-02\nstate held = if(close > 1, lag(signal, 1), 0)\noutput profit = "
+    "cs_sum(held * ret)",
+    "start 2014-01-02\nstate held = lag(signal, 1) / close\noutput profit = cs_sum(held * "
+    "diff(close, 1))",
     "output profit = cs_sum(first_release(if(close > 1, lag(signal, 1), null)) * ret)",
 ]
 
@@ -47,7 +49,8 @@ def create_rows() -> pd.DataFrame:
 def main() -> None:
     generator = np.random.default_rng(1)
     rows, shape = create_rows(), (DAY_COUNT, KEY_COUNT)
-    # First releases are noise. A revision comes 3 hours after the close, and the next close reacts to it.
+    # First releases are noise. A revision comes 3 hours after the close, and the next close reacts
+    # to it.
     is_revised, revised_values = (
         generator.random(shape) < REVISED_FRACTION,
         2 * generator.normal(size=shape),
@@ -83,7 +86,8 @@ def main() -> None:
             profits = run.to_pandas().groupby("window_end")["profit"].mean().dropna()
             sharpe_ratio = profits.mean() / profits.std() * 252**0.5
             print(
-                f"{statement!r} has a Sharpe ratio of {sharpe_ratio:.2f}, and the notes {run.status.notes}"
+                f"{statement!r} has a Sharpe ratio of {sharpe_ratio:.2f}, and the notes "
+                f"{run.status.notes}"
             )
             if abs(sharpe_ratio) > 3 and not any(
                 "first_release" in note for note in run.status.notes

@@ -1,5 +1,5 @@
-# ruff: noqa: E501
-"""Regressions without `fixed_effects` publish slopes of 1e16 for a regressor that is constant but for rounding.
+"""Regressions without `fixed_effects` publish slopes of 1e16 for a regressor that is constant but
+for rounding.
 
 In the control, the regressors are exactly constant.
 """

@@ -1,4 +1,3 @@
-# ruff: noqa: E501
 """With `delay 5m`, a run over a month in which 19 of 20 keys came an hour late has no note.
 
 In the control, no record is late.
@@ -49,7 +48,8 @@ def main() -> None:
         key_counts = run.to_pandas().groupby("window_end").size()
         check_promise(
             key_counts.min() == KEY_COUNT or any("delay" in note for note in run.status.notes),
-            f"{(key_counts < KEY_COUNT).sum()} of {len(key_counts)} windows rank {key_counts.min()} of {KEY_COUNT} keys; the notes are {run.status.notes}",
+            f"{(key_counts < KEY_COUNT).sum()} of {len(key_counts)} windows rank "
+            f"{key_counts.min()} of {KEY_COUNT} keys; the notes are {run.status.notes}",
         )
 
 

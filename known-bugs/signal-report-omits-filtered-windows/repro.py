@@ -1,5 +1,5 @@
-# ruff: noqa: E501
-"""A filter that empties whole windows hides their losses from the signal report, without an error or a warning.
+"""A filter that empties whole windows hides their losses from the signal report, without an error
+or a warning.
 
 The control has no filter.
 """

@@ -1,4 +1,3 @@
-# ruff: noqa: E501
 """A training set silently omits the labels that the filter of an input flow has removed.
 
 The control has no filter.
@@ -25,7 +24,10 @@ output ret = close / lag(close, 1) - 1
 output score = last(prices.beta)
 """
 FILTER = "" if IS_CONTROL else "filter ret > -0.01"
-READER = 'input "features@1" as f\nbar 1d\noutput ret = last(f.ret)\noutput rank = cs_rank(last(f.score))\n'
+READER = (
+    'input "features@1" as f\nbar 1d\noutput ret = last(f.ret)\noutput rank = '
+    "cs_rank(last(f.score))\n"
+)
 
 
 def create_rows() -> pd.DataFrame:
@@ -68,7 +70,8 @@ def main() -> None:
         print(f"{len(labels)} labels have a mean of {labels.mean():.5f}")
         check_promise(
             labels.mean() < 0.001 or caught,
-            f"the labels of a random walk have a mean of {labels.mean():.2%} a day, without a warning",
+            f"the labels of a random walk have a mean of {labels.mean():.2%} a day, without a "
+            "warning",
         )
 
 
