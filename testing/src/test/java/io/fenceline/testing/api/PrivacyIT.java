@@ -68,11 +68,20 @@ class PrivacyIT {
   @Test
   void repeatOfASealedModelMakesItPrivate() {
     Path model =
-        Path.of("../flow/src/test/resources/models/lightgbm_regression.txt").toAbsolutePath();
-    runCliAs(alice, "model", "add", "alpha", model, "--known-time=2024-01-01").requireOutput();
+        Path.of("../flow/src/test/resources/models/xgboost_logistic.json").toAbsolutePath();
+    runCliAs(alice, "model", "add", "alpha", model, "--known-time=2024-01-01", "--missing=NaN")
+        .requireOutput();
     runCliAs(alice, "snapshot", "seal", "alpha").requireOutput();
 
-    runCliAs(alice, "model", "add", "alpha", model, "--known-time=2024-01-01", "--private")
+    runCliAs(
+            alice,
+            "model",
+            "add",
+            "alpha",
+            model,
+            "--known-time=2024-01-01",
+            "--missing=NaN",
+            "--private")
         .requireOutput();
 
     assertIsPrivate("alpha");
