@@ -31,6 +31,15 @@ public final class StopCheck {
   }
 
   public StopSafety checkNode(NodeInfo node) {
+    return checkNode(node, false);
+  }
+
+  /** Lets writes wait for a store's restart if the cluster has no further failure domain. */
+  public StopSafety checkRestart(NodeInfo node) {
+    return checkNode(node, true);
+  }
+
+  private StopSafety checkNode(NodeInfo node, boolean isRestart) {
     List<NodeStatus> peers =
         context.getGroupClient().call(new ListNodes(node.role())).stream()
             .filter(peer -> !peer.node().nodeId().equals(node.nodeId()))
@@ -38,7 +47,7 @@ public final class StopCheck {
     List<String> reasons =
         switch (node.role()) {
           case COORDINATOR -> checkQuorum(node, peers);
-          case STORE -> checkCopies(node, peers);
+          case STORE -> checkCopies(node, peers, isRestart);
           case WORKER, GATEWAY ->
               peers.stream().anyMatch(NodeStatus::isInService)
                   ? List.of()
@@ -47,6 +56,13 @@ public final class StopCheck {
     return reasons.isEmpty() && node.role() == NodeRole.STORE
         ? verifyOtherCopies(node)
         : new StopSafety(reasons.isEmpty(), reasons, false);
+  }
+
+  /** Returns false if {@code node} does not answer. */
+  public boolean isDrained(NodeInfo node) {
+    return askNode(node, new GetMetrics())
+        .filter(metrics -> metrics.getOrDefault("is_drained", 0L) == 1)
+        .isPresent();
   }
 
   private StopSafety verifyOtherCopies(NodeInfo store) {
@@ -93,19 +109,23 @@ public final class StopCheck {
     return List.of();
   }
 
-  private List<String> checkCopies(NodeInfo store, List<NodeStatus> peers) {
+  private List<String> checkCopies(NodeInfo store, List<NodeStatus> peers, boolean isRestart) {
     List<String> reasons = new ArrayList<>();
     long domainCount = NodeStatus.countFailureDomains(peers);
     int minCopyCount = context.getConfig().getMinCopyCount();
-    if (domainCount < minCopyCount) {
+    long registeredDomainCount =
+        peers.stream()
+            .filter(peer -> !peer.isDraining())
+            .map(peer -> peer.node().failureDomain())
+            .distinct()
+            .count();
+    boolean canWritesWait = isRestart && domainCount > 0 && domainCount == registeredDomainCount;
+    if (domainCount < minCopyCount && !canWritesWait) {
       reasons.add(
           "Stores would be in service in %d failure domains, but a write needs %d"
               .formatted(domainCount, minCopyCount));
     }
-    if (context.getConfig().copyCount() == 1
-        && askNode(store, new GetMetrics())
-            .filter(metrics -> metrics.getOrDefault("is_drained", 0L) == 1)
-            .isEmpty()) {
+    if (context.getConfig().copyCount() == 1 && !isDrained(store)) {
       reasons.add(
           "With copy_count=1, %1$s has the only copy of its blobs; run `cluster drain %1$s` first"
               .formatted(store.nodeId()));

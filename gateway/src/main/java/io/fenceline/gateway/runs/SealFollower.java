@@ -25,7 +25,10 @@ record SealFollower(
     return run.mode() == RunMode.BATCH && run.windows().end() == WindowRange.UNBOUNDED_END;
   }
 
-  /** Starts the publication of the newly sealed windows, and throws if it cannot succeed. */
+  /**
+   * Starts the publication of the newly sealed windows once the previous one has ended, and throws
+   * if it cannot succeed.
+   */
   void publishSealedWindows(RunningRun run) {
     RunStatus status = run.status();
     SealedInputs sealed = readSeals(status);
@@ -39,7 +42,7 @@ record SealFollower(
       }
     }
     long end = flow.plan().getSchedule().findLastSealedWindow(flow.getFrontier()) + 1;
-    if (status.cursor() < end) {
+    if (status.cursor() < end && !upstreams.isPublishingFor(status)) {
       var link =
           new RunLinks.UpstreamLink(
               flow.plan().getName(),

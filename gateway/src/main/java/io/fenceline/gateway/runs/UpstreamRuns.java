@@ -107,6 +107,13 @@ final class UpstreamRuns {
     return run.state() == RunState.SUCCEEDED ? Optional.empty() : Optional.of(run.runId());
   }
 
+  /** Returns whether a run that the cluster started for {@code onSealRun} is unfinished. */
+  boolean isPublishingFor(RunStatus onSealRun) {
+    return flows.getFlowState(onSealRun.flowId(), new WindowRange(0, 0)).runs().stream()
+        .map(run -> RunLinks.of(run.status()).origin())
+        .anyMatch(origin -> origin != null && origin.runId().equals(onSealRun.runId()));
+  }
+
   /** Makes sure that a stream is publishing the first missing window of {@code link}. */
   void shareOrStartStream(RunningRun reader, UpstreamLink link) {
     FlowState state = flows.pinUpstreamWindows(link.flowId(), link.windows());

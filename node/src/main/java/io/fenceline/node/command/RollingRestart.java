@@ -11,7 +11,6 @@ import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
-import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -31,6 +30,7 @@ public final class RollingRestart {
 
   private final LocalCluster cluster;
   private final NodeContext context;
+  private final StopCheck stopCheck;
   private final Duration pause;
   private final Consumer<String> progress;
 
@@ -44,6 +44,7 @@ public final class RollingRestart {
     this.cluster = cluster;
     this.context = context;
     this.progress = progress;
+    stopCheck = new StopCheck(context);
   }
 
   /** Waits for as long as a coordinator or store is not safe to stop. Skips stopped nodes. */
@@ -69,7 +70,7 @@ public final class RollingRestart {
     boolean drains =
         (role == NodeRole.WORKER || role == NodeRole.GATEWAY)
             && !status.isDraining()
-            && new StopCheck(context).checkNode(status.node()).isSafe();
+            && stopCheck.checkNode(status.node()).isSafe();
     try {
       if (drains) {
         drainNode(status.node());
@@ -91,7 +92,7 @@ public final class RollingRestart {
   private void awaitSafety(NodeInfo node) {
     List<String> reportedReasons = List.of();
     while (true) {
-      StopSafety safety = new StopCheck(context).checkNode(node);
+      StopSafety safety = stopCheck.checkRestart(node);
       if (safety.isSafe()) {
         return;
       }
@@ -108,12 +109,7 @@ public final class RollingRestart {
     progress.accept("Draining %s...".formatted(node.nodeId()));
     context.getGroupClient().call(new DrainNode(node.nodeId(), true, null));
     long startNanos = System.nanoTime();
-    while (context
-                .getTransport()
-                .call(node.address(), new GetMetrics())
-                .getOrDefault("is_drained", 0L)
-            == 0
-        && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
+    while (!stopCheck.isDrained(node) && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
       Futures.sleep(POLL_INTERVAL);
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.command.RollingRestart;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
@@ -16,6 +17,9 @@ import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -63,6 +67,25 @@ class RollingRestartIT {
                           .runCli("cluster", "upgrade", "--dir", cluster.getDirectory().path())
                           .stderr())
                   .contains("worker-1 is down"));
+    }
+  }
+
+  @Test
+  void restartsTwoStoresAndAWorkerThatPausesWhileItDrains() {
+    try (TestCluster cluster =
+        TestCluster.builder().coordinators(3).stores(2).gateShards(1).workers(2).start()) {
+      List<Long> pids = listPids(cluster);
+      NodeProcess worker = cluster.getNode("worker-1");
+      Consumer<String> pauseAtDrain =
+          message -> {
+            if (message.startsWith("Draining worker-1")) {
+              worker.pause();
+              CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS).execute(worker::resume);
+            }
+          };
+      new RollingRestart(cluster.getLauncher(), cluster.getContext(), Duration.ZERO, pauseAtDrain)
+          .restartNodes();
+      assertThat(listPids(cluster)).doesNotContainAnyElementsOf(pids);
     }
   }
 

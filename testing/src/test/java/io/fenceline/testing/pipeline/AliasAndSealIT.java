@@ -12,6 +12,7 @@ import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Futures;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.FlowAliases;
@@ -20,6 +21,7 @@ import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -355,6 +357,26 @@ class AliasAndSealIT {
 
     assertThat(client.cancelRun(runId).publishedWindowCount()).isEqualTo(3);
     waitUntil(() -> pipelines.listRunningRuns().isEmpty());
+  }
+
+  @Test
+  void onSealRunHasOneUnfinishedPublicationAtATime() {
+    pipelines.importDays("backlog", 1, 1);
+    Path flow = cluster.writeFile("backlog.flow", SCALED.formatted("backlog", 1));
+    String runId = cluster.runCli("run", flow, "--on-seal").requireOutput();
+    waitUntil(() -> client.getRun(runId).publishedWindowCount() == 1);
+    cluster.listNodes(NodeRole.WORKER).getFirst().kill();
+
+    for (int day = 2; day <= 4; day++) {
+      pipelines.importDays("backlog", day, day);
+      waitUntil(() -> pipelines.listRunningRuns().size() > 1);
+      // The gateways attend to the run once a second.
+      Futures.sleep(Duration.ofMillis(1500));
+    }
+    assertThat(pipelines.listRunningRuns()).hasSize(2);
+
+    cluster.startAllNodes();
+    waitUntil(() -> client.getRun(runId).publishedWindowCount() == 4);
   }
 
   @Test
