@@ -21,19 +21,39 @@ The flows of the desk, the examples and the factor libraries had to run unchange
 
 | exemption | needed by | what it lets through |
 |---|---|---|
-| Two levels of one input count as one series in a difference, ratio or comparison. Signs, conditions, returns and cross-sections are no levels | `log(open / lag(close, 1))`, the true range | `last(p.ret) / lag(last(p.x), 1)` or their squared difference, if returns and signal are plain columns of one dataset |
+| Two levels of one column, or of one input's prices, count as one series in a difference, ratio or comparison. Signs, conditions, returns and cross-sections are no levels | `log(open / lag(close, 1))`, the true range | a return or a signal in a column that is named like a price |
+| A later volatility or quantity only scales a lag | the desk's `smooth(x) / cs_sum(abs(smooth(x)))` | a one-sided volatility, or `ts_sum(abs(1 + ret), 1)` |
+| A label, a quantity or a threshold on one price may select a lag | the desk's `in_universe` | a flag column that contains the return's sign, and the keys that cross the threshold |
 | A product or correlation of a series with its own lag may be accumulated, but not reduced over keys | `ts_corr(ret, lag(ret, 1), n)` | `ts_sum(ret * lag(ret, 1), n)`, which is that covariance |
+| A released value ends its per-key uses when its lag weights a later price or return | `lag(first_release(lag(eps, 60) / close), 1) * ret`, which follows the manual | a lagged profit that is converted at a later price |
 | Ranks, z-scores, forecasts, scores and optimal weights end a per-key use | the desk's `{daily} * cs_rank({daily})` with skip-month momentum | the rank of a profit |
 | `cs_residual` does not weight its regressors by y's per-key lags | the desk's `neutralize` of that momentum | nothing known |
-| The first release of a value that also reads the current bar ends its per-key lags | the desk's `cs_sum(position * volatility)` | `first_release(in_universe(lag(x, 1))) * ret` |
+| A per-key lag in a released value that also reads the current bar may meet all but prices and returns. A released cross-section with such a lag is itself no return | the desk's `cs_sum(position * volatility)`, and turnover | a profit on an outcome that is so released |
 | An input flow whose delay is not longer than the reader's is never restated | backtests of a published weight | a lag that the input flow itself publishes |
 
 A forecast's implicit lag of its regressors stays allowed, since a forecast is judged by later bars. Its coefficients get a note.
 
+## Telling a return from a price
+
+A second round of testers passed the check with a later divisor, with `close > open` as a selector, with a masked lag in a state, and with two plain columns. Each was an exemption that did not ask whether the later value can contain a return. `ValueKind` now derives that, again by listing what cannot.
+
+| option for `last(p.a) / lag(last(p.b), 1)` | decision |
+|---|---|
+| Refuse all pairs of columns | Rejected. The desk's overnight gap and the true range have this form |
+| Exempt only `log(a / lag(b))`, which is a sum | Rejected. The true range is a comparison, and the desk applies `tanh` to the gap |
+| Ask whether the data are positive | Rejected. A delivery would then change whether a job is accepted |
+| List the names of prices and quantities | Chosen. An unlisted name costs a `restated`, and never a wrong result |
+
+Counting every selector and every divisor would have been simpler, but refuses `cs_mean(if(close > 5, lag(x, 21), null))` and `cs_mean(lag(x, 21) / volatility)`, which cannot earn a return.
+
 ## Checks
 
-`GeneratedBacktestTest` composes 1,500 backtests over noise whose revisions predict the next return. An accepted one must publish the same last window without the previous day's revisions. My first version removed all revisions, and failed: the first release of `diff(x, 1)` rightly uses earlier ones. `DeskLoadTest` compiles 300 generated flows of each class.
+`GeneratedBacktestTest` composes 3,000 backtests over noise whose revisions predict the next return. An accepted one must publish the same last window without the previous day's revisions. My first version removed all revisions, and failed: the first release of `diff(x, 1)` rightly uses earlier ones. `DeskLoadTest` compiles 300 generated flows of each class.
+
+No verdict changed for the flows of the desk, the examples, the factor libraries and the conformance cases. Of 37 harmless expressions that I wrote to provoke false refusals, all reduced over keys or bars, 6 are newly refused: two lags divided by an average range, a universe of `member > 0` and one of typical price times volume, and two ratios of columns with unlisted names.
 
 ## What is left
+
+A return can also select a lag through a null, as in `lag(w, 1) + if(ret > 0, 0, null)`, which counts as a sum. `last(p.ret) / lag(last(p.ret), 1)` counts as a series' own ratio.
 
 An earlier bar can also be reached without `lag`, as in `x - diff(x, 1)` or `ts_sum(x, 2) - x`. Such values read the current bar, and the check does not follow them.

@@ -35,7 +35,9 @@ class GeneratedBacktestTest {
           "diff(log(close), 1)",
           "cs_demean(close / lag(close, 1))",
           "first_release(close / lag(close, 1) - 1)",
-          "last(prices.ret)");
+          "last(prices.ret)",
+          "close / last(prices.open) - 1",
+          "last(log(prices.close / prices.open))");
   private static final List<String> TRANSFORMS =
       List.of(
           "%s",
@@ -50,11 +52,24 @@ class GeneratedBacktestTest {
           "cs_top(%s, 10)",
           "if(close > 0, %s, null)");
   private static final List<String> LAGS =
-      List.of("lag(%s, 1)", "first_release(lag(%s, 1))", "lag(first_release(%s), 1)");
+      List.of(
+          "let lagged = lag(signal, 1)",
+          "let lagged = first_release(lag(signal, 1))",
+          "let lagged = lag(first_release(signal), 1)",
+          "state lagged = lag(first_release(signal), 1) / close",
+          "let lagged = first_release(if(close > 1, lag(signal, 1), null))",
+          "state lagged = if(close > 1, lag(signal, 1), 0)",
+          "state lagged = lag(signal, 1) / close");
   private static final List<String> PROFITS =
       List.of(
           "held * ret",
           "ret / (2 + tanh(held))",
+          "held / (1 + ret)",
+          "held / lag(first_release(close), 1) - held / close",
+          "ret / held",
+          "ret > held",
+          "if(ret > 0, held, 0)",
+          "if(ret < 0 and close > 1, null, held)",
           "pow(1 + ret, held)",
           "exp(held * log(1 + ret))",
           "if(held > 0, ret, -ret)",
@@ -74,11 +89,12 @@ class GeneratedBacktestTest {
           "output x = ts_ewma(profit, 3, 1)",
           "output x = cs_sum(first_release(profit))",
           "output x = ts_mean(cs_demean(profit), 3)",
-          "start 1970-01-02;state total = coalesce(prior(total), 0) + profit;output x = total",
+          "state total = coalesce(prior(total), 0) + profit;output x = total",
           "output x = cs_corr(held, ret)",
           "output x = ts_beta(ret, held, 4)",
           "output x = cs_slope(ret, [held], 1)",
           "output x = cs_mean(ret, by = held > 0)",
+          "output x = cs_mean(held, by = ret > 0)",
           "output x = cs_mean(ret, weight = exp(held))");
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -95,7 +111,7 @@ class GeneratedBacktestTest {
                 .toList());
     int acceptedCount = 0;
     int preventedCount = 0;
-    for (int index = 0; index < 1_500; index++) {
+    for (int index = 0; index < 3_000; index++) {
       String text = generateFlow();
       CompiledFlow flow = FlowCompiler.compile(FlowSource.of(text), Map.of(), revised);
       boolean isIndependent =
@@ -109,29 +125,26 @@ class GeneratedBacktestTest {
       }
     }
 
-    assertThat(acceptedCount).isGreaterThan(300);
-    assertThat(preventedCount).isGreaterThan(600);
+    assertThat(acceptedCount).isGreaterThan(600);
+    assertThat(preventedCount).isGreaterThan(1_200);
   }
 
   private String generateFlow() {
     String signal = drawElement(SIGNALS);
     String returns = drawElement(RETURNS);
     String profit = drawElement(PROFITS);
-    // Between two columns of one input, this has the form of the open and the previous close.
-    if (signal.contains("prices") && returns.contains("prices") && profit.contains("held + ret")) {
-      return generateFlow();
-    }
     String lag = drawElement(LAGS);
-    String held = drawElement(TRANSFORMS.subList(0, 3)).formatted(lag.formatted("signal"));
-    return (HEADER
-            + "let signal = %s;let held = %s;let ret = %s;let profit = %s;%s"
-                .formatted(
-                    drawElement(TRANSFORMS).formatted(signal),
-                    random.nextBoolean() ? held : "cs_rank(%s) - 0.5".formatted(held),
-                    returns,
-                    profit,
-                    drawElement(REDUCTIONS)))
-        .replace(';', '\n');
+    String held = drawElement(TRANSFORMS.subList(0, 3)).formatted("lagged");
+    String body =
+        "let signal = %s;%s;let held = %s;let ret = %s;let profit = %s;%s"
+            .formatted(
+                drawElement(TRANSFORMS).formatted(signal),
+                lag,
+                random.nextBoolean() ? held : "cs_rank(%s) - 0.5".formatted(held),
+                returns,
+                profit,
+                drawElement(REDUCTIONS));
+    return (HEADER + (body.contains("state") ? "start 1970-01-02;" : "") + body).replace(';', '\n');
   }
 
   private String drawElement(List<String> elements) {
@@ -152,6 +165,7 @@ class GeneratedBacktestTest {
       double reaction = 0;
       for (int day = 1; day <= DAY_COUNT; day++) {
         double ret = 0.01 * random.nextGaussian() + reaction;
+        double open = close;
         close *= 1 + ret;
         long time = day * Times.DAY;
         double revision = random.nextGaussian();
@@ -162,19 +176,21 @@ class GeneratedBacktestTest {
                 "K" + key,
                 time,
                 time,
-                Map.of("close", close, "ret", ret, "surprise", random.nextGaussian())));
+                Map.of(
+                    "open", open, "close", close, "ret", ret, "surprise", random.nextGaussian())));
         if (isRevised) {
           versions.add(
               RecordVersion.of(
                   "K" + key,
                   time,
                   time + 3 * Times.HOUR,
-                  Map.of("close", close, "ret", ret, "surprise", revision)));
+                  Map.of("open", open, "close", close, "ret", ret, "surprise", revision)));
         }
       }
     }
     Schema schema =
         Schema.of(
+            new Schema.Column("open", ColumnType.FLOAT64),
             new Schema.Column("close", ColumnType.FLOAT64),
             new Schema.Column("ret", ColumnType.FLOAT64),
             new Schema.Column("surprise", ColumnType.FLOAT64));

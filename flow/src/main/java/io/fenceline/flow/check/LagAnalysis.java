@@ -14,6 +14,7 @@ import io.fenceline.flow.operator.Parameter;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,11 +116,14 @@ final class LagAnalysis {
           case CROSS_SECTION -> enterCrossSection(deriveCrossSection(call, operands), term);
           case SPECIAL -> deriveSpecial(call, LagDependence.mergeAll(operands), term);
         };
-    return result.withSeries(result.series().withIndex(findSeriesIndex(call, result, term)));
+    Series series = result.series();
+    return result.withSeries(
+        series.withIndex(findSeriesIndex(call, result, term)).withKind(deriveKind(call, series)));
   }
 
   static LagDependence derivePrior() {
-    return LagDependence.ofSeries(Series.of(new BarAge(0, 1), SeriesReads.NONE));
+    return LagDependence.ofSeries(
+        Series.of(new BarAge(0, 1), SeriesReads.NONE).withKind(ValueKind.PRICE));
   }
 
   /** {@code conditions} has that of {@code while}, if there is one. */
@@ -169,13 +173,23 @@ final class LagAnalysis {
 
   /**
    * A release fixes the value at its own bar, which is too late for a lag inside it. But if the
-   * value also reads that bar, it is a signal of that bar, and its per-key lags are its lookback.
+   * value also reads that bar, its per-key lags are its lookback. A cross-sectional result with a
+   * lookback is a position, and so may meet its own lag and its own sum.
    */
   private static LagDependence releaseValue(LagDependence value) {
-    boolean isCurrent = BarAge.ZERO.equals(value.series().minAge());
-    return value
-        .withReads(SeriesReads.NONE, SeriesReads.NONE)
-        .removeLags(lag -> isCurrent && !lag.reads().hasCrossSections());
+    Series series = value.series();
+    LagDependence released = value.withReads(SeriesReads.NONE, SeriesReads.NONE);
+    if (!BarAge.ZERO.equals(series.minAge())) {
+      return released;
+    }
+    List<Lag> lags = value.lags().stream().map(Lag::toLookback).toList();
+    boolean isPosition =
+        series.reads().hasCrossSections()
+            && series.form() != Form.CHANGE
+            && lags.stream().anyMatch(Lag::isLookback);
+    return released
+        .withLags(lags)
+        .withSeries(isPosition ? series.withKind(ValueKind.NEUTRAL) : series);
   }
 
   /** The newest model scores features of earlier bars as it scores the bars under a lag. */
@@ -185,7 +199,7 @@ final class LagAnalysis {
     BarAge age = features.series().minAge();
     List<Lag> lags = new ArrayList<>(features.lags());
     if (age != null && !age.equals(BarAge.ZERO)) {
-      lags.addFirst(new Lag(describeCall(call), Series.NO_INDEX, reads, age));
+      lags.addFirst(new Lag(describeCall(call), Series.NO_INDEX, reads, Form.SCORE, age, false));
     }
     return score.withReads(reads, score.marked()).withLags(List.copyOf(lags));
   }
@@ -265,7 +279,14 @@ final class LagAnalysis {
         .withSeries(series)
         .withLags(
             age != null && operand.unmarked().hasSeries()
-                ? List.of(new Lag(describeCall(call), series.index(), operand.unmarked(), age))
+                ? List.of(
+                    new Lag(
+                        describeCall(call),
+                        series.index(),
+                        operand.unmarked(),
+                        series.form(),
+                        age,
+                        false))
                 : List.of());
   }
 
@@ -316,6 +337,39 @@ final class LagAnalysis {
             operands.marked().enterCrossSection(index));
   }
 
+  /** {@code merged} has the kind of a special operator's operands. */
+  private static ValueKind deriveKind(BoundCall call, Series merged) {
+    String name = SplitDegrees.getBuiltInName(call);
+    Family family = call.getOperator().getFamily();
+    List<ValueKind> kinds = call.getOperands().stream().map(LagAnalysis::getKind).toList();
+    if (family == Family.AGGREGATE) {
+      boolean ignoresValues = name.equals("count") || name.equals("latest_age");
+      ValueKind kind =
+          ignoresValues ? ValueKind.NEUTRAL.applyCondition(kinds.getFirst()) : kinds.getFirst();
+      return call.findArgument("where")
+          .map(LagAnalysis::getKind)
+          .map(kind::applyCondition)
+          .orElse(kind);
+    }
+    if (family == Family.SPECIAL && !name.equals("predict")) {
+      return merged.kind();
+    }
+    return isSquare(name, call.getOperands())
+        ? ValueKind.deriveFromCall("abs", family, kinds.subList(0, 1))
+        : ValueKind.deriveFromCall(name, family, kinds);
+  }
+
+  private static boolean isSquare(String name, List<Argument> operands) {
+    return switch (name) {
+      case "*" ->
+          getDependence(operands.getFirst())
+              .series()
+              .equals(getDependence(operands.getLast()).series());
+      case "pow" -> new RecordExpression.Constant(2).equals(operands.getLast().findConstant());
+      default -> false;
+    };
+  }
+
   /** Identifies a call by its arguments' series and their relative ages. */
   private int findSeriesIndex(BoundCall call, LagDependence result, Term term) {
     BarAge minAge = result.series().minAge();
@@ -354,11 +408,21 @@ final class LagAnalysis {
     return LagDependence.mergeAll(arguments.map(LagAnalysis::getDependence).toList());
   }
 
+  private static ValueKind getKind(Argument argument) {
+    return getDependence(argument).series().kind();
+  }
+
   private static LagDependence getDependence(Argument argument) {
     return switch (argument.value()) {
       case Value.Bars bars -> bars.lags();
       case Value.Records records ->
-          LagDependence.ofInputs(streamInputs(records).map(Input::name).collect(toSet()));
+          LagDependence.ofRecords(
+              SeriesReads.ofRecords(
+                  streamInputs(records).map(Input::name).collect(toSet()),
+                  Stream.ofNullable(records.input())
+                      .flatMap(input -> ColumnRead.streamColumns(input, records.expression()))
+                      .collect(toSet())),
+              ValueKind.deriveFromRecords(records.expression()));
       default -> LagDependence.NONE;
     };
   }

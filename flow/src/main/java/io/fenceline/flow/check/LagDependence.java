@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -72,12 +71,13 @@ record LagDependence(
       @Nullable BarAge minAge,
       SeriesReads reads,
       Form form,
+      ValueKind kind,
       BigInteger comparedIndexes) {
     static final int NO_INDEX = 0;
     static final Series NONE = of(null, SeriesReads.NONE);
 
     static Series of(@Nullable BarAge minAge, SeriesReads reads) {
-      return new Series(NO_INDEX, minAge, reads, Form.LEVEL, BigInteger.ZERO);
+      return new Series(NO_INDEX, minAge, reads, Form.LEVEL, ValueKind.NEUTRAL, BigInteger.ZERO);
     }
 
     Series merge(Series other) {
@@ -89,29 +89,40 @@ record LagDependence(
           minAge.computeLowerBound(other.minAge),
           reads.merge(other.reads),
           form.compareTo(other.form) > 0 ? form : other.form,
+          kind.compareTo(other.kind) > 0 ? kind : other.kind,
           comparedIndexes.or(other.comparedIndexes));
     }
 
     Series addAge(BarAge shift) {
       return minAge == null
           ? this
-          : new Series(index, minAge.addAge(shift), reads, form, comparedIndexes);
+          : new Series(index, minAge.addAge(shift), reads, form, kind, comparedIndexes);
     }
 
     Series addChange(Series operand) {
-      return new Series(index, minAge, reads, Form.CHANGE, comparedIndexes.setBit(operand.index));
+      return new Series(
+          index, minAge, reads, Form.CHANGE, kind, comparedIndexes.setBit(operand.index));
     }
 
     Series withIndex(int newIndex) {
-      return new Series(newIndex, minAge, reads, form, comparedIndexes);
+      return new Series(newIndex, minAge, reads, form, kind, comparedIndexes);
     }
 
     Series withReads(SeriesReads newReads) {
-      return new Series(index, minAge, newReads, form, comparedIndexes);
+      return new Series(index, minAge, newReads, form, kind, comparedIndexes);
     }
 
     Series withForm(Form newForm) {
-      return new Series(index, minAge, reads, newForm, comparedIndexes);
+      return new Series(index, minAge, reads, newForm, kind, comparedIndexes);
+    }
+
+    Series withKind(ValueKind newKind) {
+      return new Series(index, minAge, reads, form, newKind, comparedIndexes);
+    }
+
+    /** Tells whether a position that is multiplied or divided by it can give a profit. */
+    boolean canMeasureProfit() {
+      return !reads.inputs().isEmpty() && (form == Form.CHANGE || kind != ValueKind.NEUTRAL);
     }
 
     boolean isSameSeries(Series other) {
@@ -119,16 +130,33 @@ record LagDependence(
     }
   }
 
-  /** {@code seriesIndex} and {@code reads} are those of its argument. */
-  record Lag(Call call, int seriesIndex, SeriesReads reads, BarAge age) {
+  /**
+   * {@code seriesIndex}, {@code reads} and {@code form} are those of its argument.
+   *
+   * @param isLookback whether it is a per-key lag in a released value that also reads the current
+   *     bar. That is a signal of the current bar, which may meet all but prices and returns
+   */
+  record Lag(
+      Call call, int seriesIndex, SeriesReads reads, Form form, BarAge age, boolean isLookback) {
     boolean canPrecede(LagDependence other) {
       BarAge otherAge = other.series.minAge();
-      return otherAge != null && age.canExceed(otherAge);
+      return otherAge != null
+          && age.canExceed(otherAge)
+          && (!isLookback || other.series.canMeasureProfit());
+    }
+
+    Lag toLookback() {
+      return new Lag(call, seriesIndex, reads, form, age, !reads.hasCrossSections());
     }
 
     private Lag merge(Lag other) {
       return new Lag(
-          call, Series.NO_INDEX, reads.merge(other.reads), age.computeUpperBound(other.age));
+          call,
+          Series.NO_INDEX,
+          reads.merge(other.reads),
+          form == Form.LEVEL ? other.form : form,
+          age.computeUpperBound(other.age),
+          isLookback && other.isLookback);
     }
   }
 
@@ -138,9 +166,9 @@ record LagDependence(
         series, SeriesReads.NONE, SeriesReads.NONE, List.of(), Map.of(), RestatedLags.NONE);
   }
 
-  static LagDependence ofInputs(Set<String> inputs) {
-    SeriesReads reads = SeriesReads.ofInputs(inputs);
-    return ofSeries(Series.of(BarAge.ZERO, reads)).withReads(reads, SeriesReads.NONE);
+  static LagDependence ofRecords(SeriesReads reads, ValueKind kind) {
+    return ofSeries(Series.of(BarAge.ZERO, reads).withKind(kind))
+        .withReads(reads, SeriesReads.NONE);
   }
 
   static LagDependence mergeAll(List<LagDependence> dependences) {

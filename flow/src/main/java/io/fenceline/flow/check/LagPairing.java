@@ -30,8 +30,11 @@ final class LagPairing {
   /** Merges a condition or a group with the values that it selects. */
   static LagDependence pairSelection(LagDependence selector, LagDependence values) {
     // A universe may select a lagged signal, but selecting it by a return evaluates it.
+    Series series = selector.series();
     LagDependence selected =
-        selector.series().form().hasChange() ? addUses(values, selector, Use.WEIGHT) : values;
+        series.form().hasChange() || series.kind().canSelectByReturn()
+            ? addUses(values, selector, Use.WEIGHT)
+            : values;
     return applyWeight(selector, values, Use.PROFIT).merge(selected);
   }
 
@@ -63,12 +66,18 @@ final class LagPairing {
         right.series());
   }
 
-  /** A divisor weights a value as its reciprocal does. A later divisor only scales a lag. */
+  /**
+   * A quotient is a product with a reciprocal. A later volatility or quantity only scales a lag.
+   */
   static LagDependence pairQuotient(LagDependence dividend, LagDependence divisor) {
-    LagDependence scaled =
-        dividend.series().isSameSeries(divisor.series())
-            ? omitChanges(dividend, divisor)
-            : dividend;
+    LagDependence scaled = dividend;
+    if (dividend.series().isSameSeries(divisor.series())) {
+      scaled = omitChanges(dividend, divisor);
+    } else if (divisor.series().canMeasureProfit()) {
+      LagDependence weight =
+          dividend.removeLags(lag -> lag.form() == Form.LEVEL && isChange(lag, dividend, divisor));
+      scaled = dividend.merge(applyWeight(weight, divisor, Use.WEIGHT));
+    }
     return markChange(
         scaled.merge(applyWeight(omitChanges(divisor, dividend), dividend, Use.WEIGHT)),
         dividend.series(),
@@ -115,7 +124,7 @@ final class LagPairing {
   private static LagDependence applyWeight(
       LagDependence signal, LagDependence outcome, Use changeUse) {
     Series later = outcome.series();
-    LagDependence result = signal;
+    LagDependence result = isHeldPosition(signal, later) ? signal.removeUses(Use.values()) : signal;
     for (Lag lag : signal.lags()) {
       if (!lag.canPrecede(outcome)) {
         continue;
@@ -133,6 +142,18 @@ final class LagPairing {
     return result;
   }
 
+  /** A release that was fixed before {@code outcome} is a position, whatever is inside it. */
+  private static boolean isHeldPosition(LagDependence signal, Series outcome) {
+    BarAge age = signal.series().minAge();
+    BarAge outcomeAge = outcome.minAge();
+    return signal.lags().isEmpty()
+        && !signal.unmarked().hasSeries()
+        && outcome.canMeasureProfit()
+        && age != null
+        && outcomeAge != null
+        && age.canExceed(outcomeAge);
+  }
+
   private static LagDependence addUses(LagDependence signal, LagDependence outcome, Use use) {
     return signal.lags().stream()
         .filter(lag -> lag.canPrecede(outcome))
@@ -141,19 +162,22 @@ final class LagPairing {
         .orElse(signal);
   }
 
-  /**
-   * Omits the lags whose series {@code other} reads at a later bar, as in {@code x / lag(x, 1)}.
-   * Levels of one input count as one series, as in {@code open / lag(close, 1)}.
-   */
   private static LagDependence omitChanges(LagDependence operand, LagDependence other) {
+    return operand.removeLags(lag -> isChange(lag, operand, other));
+  }
+
+  /**
+   * Tells whether {@code other} reads the series of {@code lag} at a later bar, as in {@code x /
+   * lag(x, 1)}. Levels of equal columns count as one series, as in {@code open / lag(close, 1)}.
+   */
+  private static boolean isChange(Lag lag, LagDependence operand, LagDependence other) {
     SeriesReads laterReads = other.series().reads();
     boolean areLevels =
         operand.series().form() == Form.LEVEL && other.series().form() == Form.LEVEL;
-    return operand.removeLags(lag ->
-        lag.canPrecede(other)
-            && (areLevels
-                ? laterReads.containsInputs(lag.reads())
-                : laterReads.containsSeries(lag.reads())));
+    return lag.canPrecede(other)
+        && (areLevels
+            ? laterReads.containsColumns(lag.reads())
+            : laterReads.containsSeries(lag.reads()));
   }
 
   private static LagDependence markChange(LagDependence merged, Series left, Series right) {

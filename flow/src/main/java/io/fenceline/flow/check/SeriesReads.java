@@ -9,28 +9,30 @@ import java.util.Set;
  * LagAnalysis}. Immutable.
  *
  * @param inputs the names of inputs
+ * @param columns the columns that it reads outside cross-sections
  * @param aggregates the aggregates outside cross-sections
  * @param crossSections the outermost cross-sectional, panel and model calls
  */
-record SeriesReads(Set<String> inputs, BigInteger aggregates, BigInteger crossSections) {
-  static final SeriesReads NONE = ofInputs(Set.of());
+record SeriesReads(
+    Set<String> inputs, Set<ColumnRead> columns, BigInteger aggregates, BigInteger crossSections) {
+  static final SeriesReads NONE = ofRecords(Set.of(), Set.of());
 
-  static SeriesReads ofInputs(Set<String> inputs) {
-    return new SeriesReads(inputs, BigInteger.ZERO, BigInteger.ZERO);
+  static SeriesReads ofRecords(Set<String> inputs, Set<ColumnRead> columns) {
+    return new SeriesReads(inputs, columns, BigInteger.ZERO, BigInteger.ZERO);
   }
 
   SeriesReads merge(SeriesReads other) {
-    Set<String> union = inputs;
-    if (!inputs.containsAll(other.inputs)) {
-      union = new HashSet<>(inputs);
-      union.addAll(other.inputs);
-    }
     return new SeriesReads(
-        union, aggregates.or(other.aggregates), crossSections.or(other.crossSections));
+        mergeSets(inputs, other.inputs),
+        mergeSets(columns, other.columns),
+        aggregates.or(other.aggregates),
+        crossSections.or(other.crossSections));
   }
 
   SeriesReads enterAggregate(int index) {
-    return inputs.isEmpty() ? NONE : new SeriesReads(inputs, toBit(index), BigInteger.ZERO);
+    return inputs.isEmpty()
+        ? NONE
+        : new SeriesReads(inputs, columns, toBit(index), BigInteger.ZERO);
   }
 
   SeriesReads enterCrossSection(int index) {
@@ -39,7 +41,7 @@ record SeriesReads(Set<String> inputs, BigInteger aggregates, BigInteger crossSe
 
   /** Each version of a model restates its result, whatever the features read. */
   SeriesReads enterModel(int index) {
-    return new SeriesReads(inputs, BigInteger.ZERO, toBit(index));
+    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index));
   }
 
   boolean hasCrossSections() {
@@ -54,10 +56,30 @@ record SeriesReads(Set<String> inputs, BigInteger aggregates, BigInteger crossSe
     return containsInputs(other) && other.aggregates.andNot(aggregates).signum() == 0;
   }
 
-  /** Tells whether {@code other} differs at most in its aggregates of the same inputs. */
-  boolean containsInputs(SeriesReads other) {
+  /**
+   * Tells whether {@code other} differs at most in its aggregates of the same columns, or in the
+   * quantities that weight its prices.
+   */
+  boolean containsColumns(SeriesReads other) {
+    return containsInputs(other)
+        && other.columns.stream()
+            .map(each ->
+                each.isQuantity() && other.columns.contains(each.toPrice()) ? each.toPrice() : each)
+            .allMatch(columns::contains);
+  }
+
+  private boolean containsInputs(SeriesReads other) {
     return inputs.containsAll(other.inputs)
         && other.crossSections.andNot(crossSections).signum() == 0;
+  }
+
+  private static <T> Set<T> mergeSets(Set<T> first, Set<T> second) {
+    if (first.containsAll(second)) {
+      return first;
+    }
+    Set<T> union = new HashSet<>(first);
+    union.addAll(second);
+    return union;
   }
 
   private static BigInteger toBit(int index) {

@@ -1,0 +1,100 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.operator.Family;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.RecordExpression;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a value can tell about the direction of its bar's return. The operators that tell nothing
+ * are listed, and any other gives {@link #RETURN}.
+ */
+enum ValueKind {
+  /** A label, a quantity, a volatility or a threshold on one price. */
+  NEUTRAL,
+  /** A function of one price, which has a return only together with another price. */
+  PRICE,
+  /** A column of unknown meaning: a label if it is used as a condition, and otherwise a return. */
+  COLUMN,
+  /** The absolute value or square of a return. Its average is a volatility. */
+  MAGNITUDE,
+  RETURN;
+
+  private static final Set<String> AVERAGES =
+      Set.of(
+          "ts_sum",
+          "ts_mean",
+          "ts_median",
+          "ts_quantile",
+          "ts_min",
+          "ts_max",
+          "ts_ewma",
+          "ts_decay_linear",
+          "ts_count",
+          "cs_sum",
+          "cs_mean",
+          "cs_median",
+          "cs_max");
+  private static final Set<String> THRESHOLDS = Set.of("<", "<=", ">", ">=", "==", "!=", "cs_top");
+
+  static ValueKind deriveFromRecords(RecordExpression expression) {
+    return switch (expression) {
+      case RecordExpression.Column column -> classifyColumn(column);
+      case RecordExpression.Elementwise call ->
+          deriveFromCall(
+              call.operator().getName(),
+              Family.ELEMENTWISE,
+              call.arguments().stream().map(ValueKind::deriveFromRecords).toList());
+      case RecordExpression.Previous join -> deriveFromRecords(join.value());
+      case RecordExpression.AsOf join -> deriveFromRecords(join.value());
+      default -> NEUTRAL;
+    };
+  }
+
+  /** {@code name} is "abs" for a square too. */
+  static ValueKind deriveFromCall(String name, Family family, List<ValueKind> operands) {
+    return switch (name) {
+      case "is_null", "ts_std", "ts_var", "cs_std" -> NEUTRAL;
+      case "lag", "ffill", "coalesce", "float64" -> Collections.max(operands);
+      case "if" -> Collections.max(operands.subList(1, 3)).applyCondition(operands.getFirst());
+      case "and", "or", "not", "==", "!=" ->
+          combineOperands(
+              name, family, operands.stream().filter(operand -> operand != COLUMN).toList());
+      default -> combineOperands(name, family, operands);
+    };
+  }
+
+  /** Returns the kind of this value where {@code condition} holds. */
+  ValueKind applyCondition(ValueKind condition) {
+    return condition.canSelectByReturn() ? RETURN : this;
+  }
+
+  boolean canSelectByReturn() {
+    return this == MAGNITUDE || this == RETURN;
+  }
+
+  private static ValueKind combineOperands(String name, Family family, List<ValueKind> operands) {
+    List<ValueKind> kinds = operands.stream().filter(operand -> operand != NEUTRAL).toList();
+    if (kinds.isEmpty() || (kinds.equals(List.of(MAGNITUDE)) && AVERAGES.contains(name))) {
+      return NEUTRAL;
+    }
+    if (!kinds.equals(List.of(PRICE))) {
+      return name.equals("abs") ? MAGNITUDE : RETURN;
+    }
+    if (THRESHOLDS.contains(name)) {
+      return NEUTRAL;
+    }
+    boolean readsOneBar = family == Family.ELEMENTWISE || family == Family.CROSS_SECTION;
+    return readsOneBar || AVERAGES.contains(name) ? PRICE : RETURN;
+  }
+
+  private static ValueKind classifyColumn(RecordExpression.Column column) {
+    ColumnRead read = ColumnRead.of("", column.name());
+    if (column.type() == ValueType.STRING || read.isQuantity()) {
+      return NEUTRAL;
+    }
+    return read.isPrice() ? PRICE : COLUMN;
+  }
+}
