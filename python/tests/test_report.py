@@ -76,6 +76,27 @@ def test_report_refuses_a_filter_that_hides_the_return_of_a_held_key(client, sco
     assert report.windows["net_profit"].iloc[2] == pytest.approx(0.03)
 
 
+@pytest.mark.parametrize("day", [3, 4])
+def test_report_refuses_a_filter_that_empties_a_window(client, scored_run, day):
+    """The window that ends at the start of January `day` has the date before it."""
+    name = f"regime_{day}"
+    filtered = client.run_flow(f"flow {name}\n{FLOW}\nfilter day_of_week() != {day - 1}")
+    header = f'input "{name}@1" as f\nbar 1d\noutput score = last(f.score)\n'
+    reader = client.run_flow(header + "output ret = last(f.ret)")
+    mixed = client.run_flow(
+        header + "input scored\noutput ret = last(f.ret) + cs_count(last(scored.ret))"
+    )
+
+    for run in (filtered, reader):
+        with pytest.raises(fenceline.InvalidRequestError, match=f"1 windows .* 2024-01-0{day}"):
+            run.plot_report("score", "ret")
+        with pytest.raises(fenceline.InvalidRequestError, match="filter"):
+            fenceline.summarize_runs([run], "score", "ret")
+    with pytest.warns(UserWarning) as caught:
+        mixed.plot_report("score", "ret")
+    assert any("comes from an input flow" in str(warning.message) for warning in caught)
+
+
 def test_summary_has_the_params_and_statistics_of_each_run(client, scored_run):
     flow = "input scored\nbar 1d\nparam sign_ = 1\noutput score = sign_ * last(scored.score)\n"
     runs = client.run_sweep(flow + "output ret = last(scored.ret)", {"sign_": [1, -1]})

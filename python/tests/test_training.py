@@ -107,6 +107,32 @@ def test_refuses_labels_that_a_filter_selects(client, features):
     assert (105, -106) in list_pairs(training_set)
 
 
+def test_refuses_labels_that_the_filter_of_an_input_flow_selects(client, features):
+    client.run_flow("flow selected\n" + HEADER + "output y = x\nfilter x < 106")
+    reader = 'input "%s@1" as f\noutput target = last(f.y)\noutput y = last(f.y)\n'
+    direct = client.run_flow("flow selected_copy\nbar 1d\n" + reader % "selected")
+    indirect = client.run_flow("bar 1d\n" + reader % "selected_copy")
+    mixed = client.run_flow(HEADER + reader % "selected" + "output feature = x")
+
+    for source in (direct, indirect):
+        with pytest.raises(fenceline.InvalidRequestError, match="without a filter"):
+            client.get_training_set(source, "target", 1, "2024-01-08")
+    with pytest.warns(UserWarning, match="comes from an input flow") as caught:
+        client.get_training_set(mixed, "target", 1, "2024-01-08")
+    assert caught[0].filename == __file__
+
+
+def test_warns_of_a_past_known_time_without_a_receipt(client, features, recwarn):
+    training_set = client.get_training_set(features, "target", 2, "2024-01-08")
+    data = lightgbm.Dataset(training_set.features, training_set.labels)
+    model = lightgbm.train({"verbose": -1, "num_threads": 1}, data, 1)
+
+    client.add_model("backdated", model, trained_on=training_set.receipt)
+    assert not [warning for warning in recwarn if "receipt" in str(warning.message)]
+    with pytest.warns(UserWarning, match="2024-01-02T00:00:00Z is in the past, and has no receipt"):
+        client.add_model("backdated", model, known_time="2024-01-02T00:00Z")
+
+
 def test_receipt_gives_the_known_time_and_refuses_an_earlier_one(client, features):
     receipt = client.get_training_set(features, "target", 2, "2024-01-06T12:00+02:00").receipt
     receipt = fenceline.TrainingReceipt.from_json(receipt.to_json())

@@ -1,6 +1,7 @@
 """Datasets, snapshots, models and calendars."""
 
 import os
+import time
 import uuid
 import warnings
 from collections.abc import Iterable, Sequence
@@ -15,7 +16,7 @@ from fenceline.imports import ImportOptions, ReadOptions, Repeats, encode_bundle
 from fenceline.models import encode_model
 from fenceline.producer import Producer
 from fenceline.results import Download, list_keys
-from fenceline.training import TrainingReceipt, resolve_known_time
+from fenceline.training import TrainingReceipt, parse_time, resolve_known_time
 from fenceline.transport import Request, Transport
 
 # A gateway sorts the selected records before it sends the first byte.
@@ -72,9 +73,16 @@ class CatalogClient:
         known_time = resolve_known_time(known_time, trained_on)
         content, missing_text = encode_model(file, missing)
         query = {"known_time": known_time, "missing": missing_text}
-        return self._transport.fetch_json(
+        version = self._transport.fetch_json(
             Request(build_path("models", name), query, lambda: content)
         )
+        if trained_on is None and parse_time(version["known_time"]) < time.time_ns():
+            warnings.warn(
+                f"known_time={version['known_time']} is in the past, and has no receipt. A backtest"
+                " looks ahead if any training data was known later. Pass trained_on= to check that",
+                stacklevel=2,
+            )
+        return version
 
     def add_plugin(self, name: str, file: str | os.PathLike[str]) -> Json:
         """Add or replace the jar or Python file that flows load with `plugin NAME`."""

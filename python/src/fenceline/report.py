@@ -1,11 +1,11 @@
 """Evaluates a signal against the returns that followed it. Needs pandas, and Matplotlib to plot."""
 
 import warnings
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from fenceline.errors import InvalidRequestError
+from fenceline.row_filters import RowFilters
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -21,43 +21,45 @@ class SignalReport:
     figure: "Figure"
 
 
+@dataclass(frozen=True)
+class SignalRows:
+    """If there is any filter, `window_ends` has all published windows, also those without rows."""
+
+    rows: "pd.DataFrame"
+    filters: RowFilters
+    window_ends: list[str]
+
+
 def create_report(
-    rows: "pd.DataFrame",
+    source: SignalRows,
     signal: str,
     returns: str,
     *,
     lag: int | None,
     cost: float,
     quantile_count: int,
-    has_filter: Callable[[], bool],
 ) -> SignalReport:
     if quantile_count < 1:
         raise InvalidRequestError(
             "INVALID_ARGUMENT", f"quantile_count={quantile_count} must be at least 1"
         )
-    windows, ranks, realized = trade_signal(
-        rows, signal, returns, lag=lag, cost=cost, has_filter=has_filter
-    )
+    windows, ranks, realized = trade_signal(source, signal, returns, lag=lag, cost=cost)
     quantiles = ((ranks - 0.5) * quantile_count).floordiv(ranks.count(axis=1), axis=0) + 1
     quantile_returns = _average_by_quantile(realized, quantiles, quantile_count)
     return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
 
 
 def trade_signal(
-    rows: "pd.DataFrame",
-    signal: str,
-    returns: str,
-    *,
-    lag: int | None,
-    cost: float,
-    has_filter: Callable[[], bool],
+    source: SignalRows, signal: str, returns: str, *, lag: int | None, cost: float
 ) -> tuple["pd.DataFrame", "pd.DataFrame", "pd.DataFrame"]:
     """Return each window's statistics, and by window and key, the held ranks and the returns."""
+    rows = source.rows
     _check_arguments(rows, [signal, returns], lag)
     table = rows.pivot(index="window_end", columns="key", values=[signal, returns])
     signals, realized = _delay_signals(table[signal], rows, lag), table[returns]
     ranks = signals.rank(axis=1)
-    _check_returns(rows, signals.notna() & realized.isna(), signal, has_filter)
+    _check_returns(source, signals.notna() & realized.isna(), signal)
+    _check_empty_windows(source, table[signal], signal)
     # The positions must not depend on which keys will have a return.
     centered = ranks.sub(ranks.mean(axis=1), axis=0)
     positions = centered.div(centered.abs().sum(axis=1), axis=0).fillna(0)
@@ -71,20 +73,46 @@ def trade_signal(
     return windows, ranks, realized
 
 
-def _check_returns(
-    rows: "pd.DataFrame", is_missing: "pd.DataFrame", signal: str, has_filter: Callable[[], bool]
-) -> None:
+def _check_empty_windows(source: SignalRows, signals: "pd.DataFrame", signal: str) -> None:
+    """A window without rows is a holiday, unless a filter can have emptied it."""
+    import pandas as pd
+
+    first_signal_time = signals.dropna(how="all").index.min()
+    empty_ends = pd.to_datetime(source.window_ends, utc=True, format="ISO8601").difference(
+        signals.index
+    )
+    held_ends = empty_ends[empty_ends > first_signal_time]
+    if held_ends.empty:
+        return
+    problem = f"{len(held_ends)} windows after the first signal, from {held_ends[0]}, have no rows."
+    if source.filters.removes_rows:
+        raise _create_filter_error(problem, signal)
+    warnings.warn(
+        f"{problem} The report omits them. If the output of returns comes from an input flow, that"
+        " flow's filter can hide a loss, so compute it from a dataset",
+        stacklevel=5,
+    )
+
+
+def _create_filter_error(problem: str, signal: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        "INVALID_ARGUMENT",
+        f"{problem} A filter of the flow or of its input flows can remove a key because of its"
+        " return, and so hide a loss. Remove the filter, and publish the signal as"
+        f" if(CONDITION, {signal}, null)",
+    )
+
+
+def _check_returns(source: SignalRows, is_missing: "pd.DataFrame", signal: str) -> None:
     """`is_missing` tells by window and key whether a held signal has no return."""
     if not is_missing.any(axis=None):
         return
-    row_counts = rows.assign(count=1).pivot(index="window_end", columns="key", values="count")
-    is_omitted = is_missing & row_counts.isna()
-    if is_omitted.any(axis=None) and has_filter():
-        raise InvalidRequestError(
-            "INVALID_ARGUMENT",
-            f"{_describe_positions(is_omitted)} have no row in the window in which they are held."
-            " The flow's filter can remove a key because of its return, and so hide a loss."
-            f" Remove the filter, and publish the signal as if(CONDITION, {signal}, null)",
+    rows = source.rows.assign(count=1)
+    is_omitted = is_missing & rows.pivot(index="window_end", columns="key", values="count").isna()
+    if is_omitted.any(axis=None) and source.filters.removes_rows:
+        raise _create_filter_error(
+            f"{_describe_positions(is_omitted)} have no row in the window in which they are held.",
+            signal,
         )
     warnings.warn(
         f"{_describe_positions(is_missing)} have no return in the window in which they are held."

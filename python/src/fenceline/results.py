@@ -1,6 +1,5 @@
 """Reads published windows and stored records."""
 
-import re
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from typing import TYPE_CHECKING
@@ -11,7 +10,8 @@ from fenceline.encoding import Json, Time, build_path, format_duration, list_nam
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Rows, convert_to_polars
 from fenceline.latest_view import LatestWindowView
-from fenceline.report import SignalReport, create_report
+from fenceline.report import SignalReport, SignalRows, create_report
+from fenceline.row_filters import RowFilters, fetch_row_filters
 from fenceline.subscription import Window, open_subscription
 from fenceline.transport import Request, Transport
 
@@ -160,13 +160,12 @@ class Results(Rows):
         the fraction of traded value that is lost.
         """
         return create_report(
-            self.to_pandas(),
+            fetch_signal_rows(self),
             signal,
             returns,
             lag=lag,
             cost=cost,
             quantile_count=quantile_count,
-            has_filter=lambda: has_filter(self),
         )
 
     def _fetch_report(self, name: str, query: Json) -> Json:
@@ -174,18 +173,15 @@ class Results(Rows):
         return self._transport.fetch_json(Request(path, query, None, _COMPUTE_TIMEOUT_SECONDS))
 
 
-def has_filter(results: Results) -> bool:
-    """Tell whether the flow of `results` has a `filter` statement."""
-    transport, run_id = results._transport, results.source
-    if "@" in run_id:
-        query = {"flow": results.source, "limit": 1}
-        runs = transport.fetch_json(Request(build_path("runs"), query))["runs"]
-        if not runs:
-            return False
-        run_id = runs[0]["run_id"]
-    files = transport.fetch_json(Request(build_path("runs", run_id, "flow")))["flow"]
-    texts = [files["text"], *(files.get("includes") or {}).values()]
-    return any(re.search(r"(?m)^\s*filter\b", text) for text in texts)
+def fetch_filters(results: Results) -> RowFilters:
+    return fetch_row_filters(results._transport, results.source)
+
+
+def fetch_signal_rows(results: Results, columns: Sequence[str] | None = None) -> SignalRows:
+    filters = fetch_filters(results)
+    # These precede the rows, so that a window that is published in between does not seem empty.
+    window_ends = list(results.get_hashes()) if filters.has_any else []
+    return SignalRows(results.select_rows(columns=columns).to_pandas(), filters, window_ends)
 
 
 def _select_cells(keys: Sequence[str] | None, columns: Sequence[str] | None) -> Json:

@@ -3,11 +3,10 @@
 import math
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
-from functools import partial
 from typing import TYPE_CHECKING
 
 from fenceline.report import correlate_ranks, trade_signal
-from fenceline.results import Results, has_filter
+from fenceline.results import Results, fetch_signal_rows
 from fenceline.run import Run
 
 if TYPE_CHECKING:
@@ -38,11 +37,9 @@ def summarize_runs(
     }
     params, statistics = {}, {}
     for run in runs:
-        rows = run.select_rows(columns=[signal, returns]).to_pandas()
-        windows, _, _ = trade_signal(
-            rows, signal, returns, lag=lag, cost=cost, has_filter=partial(has_filter, run)
-        )
-        signals = _pivot_output(rows, signal)
+        source = fetch_signal_rows(run, [signal, returns])
+        windows, _, _ = trade_signal(source, signal, returns, lag=lag, cost=cost)
+        signals = _pivot_output(source.rows, signal)
         params[run.run_id] = run.status.params
         statistics[run.run_id] = _summarize_windows(windows) | {
             f"correlation_{name}": correlate_ranks(*signals.align(other, join="inner")).mean()

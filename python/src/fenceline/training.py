@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import warnings
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
@@ -12,7 +13,7 @@ import pyarrow.compute as pc
 from fenceline.encoding import Time, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Rows
-from fenceline.results import Results, has_filter
+from fenceline.results import Results, fetch_filters
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -197,23 +198,42 @@ def _join_labels(
     rows = pa.table({"row": row_numbers, "label_window_end": label_ends, "key": features["key"]})
     labels = labels.rename_columns(["label_window_end", "label_as_of", "key", "label"])
     matches = rows.join(labels, ["label_window_end", "key"], join_type="left outer")
-    omitted = matches.filter(
+    unlabeled = matches.filter(
         pc.field("label_window_end").is_valid()
-        & pc.field("label_as_of").is_null()
+        & pc.field("label").is_null()
         & pc.field("key").isin(pc.unique(labels["key"]))
     )
-    if omitted.num_rows > 0 and has_filter(label_results):
-        raise _create_error(
-            f"{omitted.num_rows} rows of features, one of key {omitted['key'][0].as_py()!r},"
-            " have no row in their label's window. The filter of the labels' flow can remove a key"
-            " because of its label, which biases the others. Pass labels=(run, output) of a flow"
-            " without a filter"
-        )
+    if unlabeled.num_rows > 0:
+        _check_filters(unlabeled, label_results)
     matches = matches.filter(pc.field("label").is_valid()).sort_by("row")
     table = features.take(matches["row"])
     for name in _LABEL_COLUMNS:
         table = table.append_column(name, matches[name])
     return table
+
+
+def _check_filters(unlabeled: pa.Table, label_results: Results) -> None:
+    """Refuse the rows `unlabeled` if a filter can have removed their labels."""
+    filters = fetch_filters(label_results)
+    omitted = unlabeled.filter(pc.field("label_as_of").is_null())
+    if omitted.num_rows > 0 and filters.removes_rows:
+        raise _create_error(
+            f"{_describe_rows(omitted)} have no row in their label's window. A filter of the"
+            " labels' flow or of its input flows can remove a key because of its label, which"
+            " biases the others. Pass labels=(run, output) of a flow without a filter, which"
+            " computes the label from a dataset"
+        )
+    if filters.has_filtered_input:
+        warnings.warn(
+            f"{_describe_rows(unlabeled)} have no label, and are omitted. If the label comes from"
+            " an input flow, that flow's filter can remove a key because of its label, which biases"
+            " the others. Compute the label from a dataset",
+            stacklevel=6,
+        )
+
+
+def _describe_rows(rows: pa.Table) -> str:
+    return f"{rows.num_rows} rows of features, one of key {rows['key'][0].as_py()!r},"
 
 
 def _create_error(message: str) -> InvalidRequestError:

@@ -4,6 +4,7 @@ import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.extensions.ExtensionApi;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,5 +60,9 @@ public final class AddModelCommand extends ClientCommand {
                 version.treeCount() == 0 ? "a network" : version.treeCount() + " trees",
                 version.featureCount(),
                 version.knownTime()));
+    if (!isLive && version.knownTime().isBefore(Instant.now())) {
+      printStatus(
+          "Note: --known-time is in the past, and has no receipt. A backtest looks ahead if any training data was known later. Python's add_model(trained_on=) checks that");
+    }
   }
 }

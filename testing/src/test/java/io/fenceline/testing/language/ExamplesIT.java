@@ -416,7 +416,7 @@ class ExamplesIT {
             "--known-time=2024-03-10",
             "--timezone=America/New_York");
 
-    assertThat(utc.stderr()).contains("from 2024-03-10T23:59:59.999999999Z");
+    assertThat(utc.stderr()).contains("from 2024-03-10T23:59:59.999999999Z", "has no receipt");
     assertThat(local.stderr()).contains("from 2024-03-11T03:59:59.999999999Z");
   }
 
