@@ -6,6 +6,7 @@ import threading
 from dataclasses import fields
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -75,6 +76,23 @@ def test_waits_for_retry_after_unless_retries_are_disabled(monkeypatch, caplog):
     assert refusal.value.retry_after_seconds == 40
     assert (reply, delays) == ({}, [40, 40])
     assert "The queue is full. Trying again in 40 s" in caplog.text
+
+
+@pytest.mark.parametrize("is_waiting", [True, False])
+def test_interrupted_submission_does_not_wait_for_a_full_queue(monkeypatch, is_waiting):
+    error = fenceline.UnavailableError("OVERLOADED", "The queue is full")
+    error.retry_after_seconds = 40
+    # The interrupt comes during the wait after a refusal, or during the first request.
+    call = mock.Mock(side_effect=[error] if is_waiting else [KeyboardInterrupt, error])
+    sleep = mock.Mock(side_effect=[KeyboardInterrupt] if is_waiting else [])
+    monkeypatch.setattr(Transport, "_call_until_answered", call)
+    monkeypatch.setattr("fenceline.transport.time", SimpleNamespace(sleep=sleep, monotonic=float))
+    transport = Transport(ClientConfig(["http://127.0.0.1:1"], "token", None), 30)
+
+    with pytest.raises(KeyboardInterrupt):
+        fenceline.Client(transport).run_flow("input prices\nbar 1d\noutput x = 1")
+
+    assert (call.call_count, sleep.call_count) == ((1, 1) if is_waiting else (2, 0))
 
 
 class SlowHostHandler(BaseHTTPRequestHandler):

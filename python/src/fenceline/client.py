@@ -12,7 +12,8 @@ from typing import Literal, TypedDict, Unpack
 
 from fenceline.catalog import CatalogClient
 from fenceline.config import read_config
-from fenceline.encoding import Json, Time, build_path, format_duration, list_names
+from fenceline.encoding import Json, Time, build_path, encode_json, format_duration, list_names
+from fenceline.errors import UnavailableError
 from fenceline.flow_source import Flow, load_flow
 from fenceline.results import Results
 from fenceline.run import (
@@ -270,9 +271,10 @@ class Client(CatalogClient, SinkClient):
     ) -> list[Run]:
         try:
             runs = self._submit_runs(endpoint, body)
-        except KeyboardInterrupt:
-            # The submission may have arrived. Repeating it is idempotent and returns the run ids.
-            cancel_runs(self._submit_runs(endpoint, body))
+        except KeyboardInterrupt as interrupt:
+            # During the wait for a full queue, the interrupt's context is the cluster's refusal.
+            if not _is_queue_full(interrupt.__context__):
+                self._cancel_submission(endpoint, body)
             raise
         warn_of_notes(runs)
         if wait and not body.get("run", body).get("on_seal"):
@@ -280,13 +282,32 @@ class Client(CatalogClient, SinkClient):
                 wait_for_runs(runs, show_progress=show_progress)
         return runs
 
-    def _submit_runs(self, endpoint: str, body: Json) -> list[Run]:
+    def _cancel_submission(self, endpoint: str, body: Json) -> None:
+        """The submission may have arrived. Repeating it is idempotent and returns the run ids."""
+        try:
+            runs = self._submit_runs(endpoint, body, waits_for_queue=False)
+        except UnavailableError as error:
+            if not _is_queue_full(error):
+                raise
+        else:
+            cancel_runs(runs)
+
+    def _submit_runs(self, endpoint: str, body: Json, *, waits_for_queue: bool = True) -> list[Run]:
         # The gateway compiles every combination of a sweep before it answers.
         run_count = math.prod(map(len, body["grid"].values())) if "grid" in body else 0
-        response = self._transport.post_json(
-            build_path(endpoint), body, 60 + min(run_count, 86_400)
+        response = self._transport.fetch_json(
+            Request(
+                build_path(endpoint),
+                create_body=encode_json(body).encode,
+                timeout_seconds=60 + min(run_count, 86_400),
+                waits_for_queue=waits_for_queue,
+            )
         )
         return [Run(self._transport, run) for run in response.get("runs", [response])]
+
+
+def _is_queue_full(error: BaseException | None) -> bool:
+    return isinstance(error, UnavailableError) and error.retry_after_seconds is not None
 
 
 def _encode_flow(flow: Flow, params: Mapping[str, float] | None) -> Json:

@@ -42,6 +42,7 @@ class Request:
     create_body: Callable[[], bytes | Iterable[bytes]] | None = None
     timeout_seconds: float = 60
     is_deletion: bool = False
+    waits_for_queue: bool = True
 
     def get_method(self) -> str:
         return "DELETE" if self.is_deletion else "POST" if self.create_body else "GET"
@@ -135,7 +136,8 @@ class Transport:
             try:
                 return self._call_until_answered(request, consume)
             except UnavailableError as error:
-                if error.retry_after_seconds is None or self._retry_timeout_seconds == 0:
+                can_wait = request.waits_for_queue and self._retry_timeout_seconds != 0
+                if error.retry_after_seconds is None or not can_wait:
                     raise
                 _LOGGER.warning(
                     "%s. Trying again in %d s", error.message, error.retry_after_seconds
