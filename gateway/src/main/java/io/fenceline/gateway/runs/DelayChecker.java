@@ -139,7 +139,7 @@ final class DelayChecker {
     return Optional.empty();
   }
 
-  /** Only a flow without a delay waits for segments to be read. */
+  /** A flow with a delay waits for segments to be read only if many records can miss it. */
   private DatasetTimes sampleWindows(DatasetInfo dataset, WindowRange windows) {
     long startTime = schedule.getBarStart(findBars(windows).start());
     long endTime = schedule.getWindowEnd(windows.end() - 1);
@@ -149,9 +149,10 @@ final class DelayChecker {
             .filter(sample -> sample.eventTime() > startTime && sample.eventTime() <= endTime)
             .toList();
     boolean isSufficient =
-        schedule.getDelay() > 0
-            || samples.size() == times.samples().size()
-            || samples.stream().distinct().count() >= MIN_RANGE_SAMPLE_COUNT;
+        samples.size() == times.samples().size()
+            || samples.stream().distinct().count() >= MIN_RANGE_SAMPLE_COUNT
+            || (schedule.getDelay() > 0
+                && !inputTimes.canHaveManyLateRecords(dataset, schedule, startTime, endTime));
     return new DatasetTimes(
         isSufficient ? samples : inputTimes.sampleRange(dataset, startTime, endTime),
         times.firstKnownTimes());

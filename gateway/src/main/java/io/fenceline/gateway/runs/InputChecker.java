@@ -63,9 +63,10 @@ public final class InputChecker {
   }
 
   /** Notes the expressions that can have no value. */
-  void noteNullExpressions() {
+  void noteNullExpressions(boolean readsOneSnapshot) {
     notes.addAll(SingularRegressions.describeRegressions(flow.plan()));
-    runCheck(() -> notes.addAll(new KeyChecker(flow, inputTimes).describeMissingKeys()));
+    runCheck(() ->
+        notes.addAll(new KeyChecker(flow, inputTimes, readsOneSnapshot).describeMissingKeys()));
   }
 
   /** {@code isPaced} tells whether a dataset's producers are advised to pace their batches. */

@@ -100,6 +100,8 @@ public final class InputTimes {
 
   private record RangeKey(ContentKey content, long startTime, long endTime) {}
 
+  private record LateRangeKey(LatenessKey lateness, long startTime, long endTime) {}
+
   private record SegmentBarsKey(SegmentRef segment, @Nullable List<String> keys, BarsKey bars) {}
 
   private record LateBarsKey(ContentKey content, @Nullable List<String> keys, BarsKey bars) {}
@@ -121,6 +123,7 @@ public final class InputTimes {
   private final AsyncCache<SegmentBarsKey, LastBarTimes> segmentBarTimes =
       createCache(LastBarTimes::estimateByteCount);
   private final AsyncCache<LateBarsKey, LateBars> lateBars = createCache(_ -> 256);
+  private final AsyncCache<LateRangeKey, Boolean> lateRanges = createCache(_ -> 1);
   private final AsyncCache<LatenessKey, OptionalLong> usualLatenesses =
       createCache(_ -> Long.BYTES);
 
@@ -279,6 +282,26 @@ public final class InputTimes {
                 new DatasetTimes(
                     RangeSample.mergeSamples(readSegments(dataset, filter, reader)), null))
         .samples();
+  }
+
+  /** See {@link LateRecords#canBeNoted}. Reads no segment. */
+  boolean canHaveManyLateRecords(
+      DatasetInfo dataset, Schedule schedule, long startTime, long endTime) {
+    var lateness =
+        new LatenessKey(
+            ContentKey.of(dataset),
+            schedule.getCalendarVersion(),
+            schedule.getBarStep(),
+            schedule.getDelay());
+    return getOrLoad(
+        lateRanges,
+        new LateRangeKey(lateness, startTime, endTime),
+        () ->
+            readSegments(
+                dataset,
+                SegmentFilter.ofEventTimes(startTime, endTime)
+                    .withSampleSize(SAMPLED_SEGMENT_COUNT),
+                segments -> LateRecords.canBeNoted(segments, schedule, startTime, endTime)));
   }
 
   /** Returns the sorted event times of the first {@link SegmentTimes#EARLIEST_ROW_COUNT} rows. */

@@ -15,8 +15,10 @@ import java.util.stream.Collectors;
 /**
  * Notes the keys that a flow needs and its datasets lack. It reads segments only if the sample of a
  * dataset does not have the key, and notes nothing that it cannot prove.
+ *
+ * @param readsOneSnapshot whether the run is neither live nor on seal
  */
-record KeyChecker(BoundFlow flow, InputTimes inputTimes) {
+record KeyChecker(BoundFlow flow, InputTimes inputTimes, boolean readsOneSnapshot) {
   List<String> describeMissingKeys() {
     var requirements = KeyRequirements.of(flow.plan());
     List<String> notes = new ArrayList<>();
@@ -40,13 +42,13 @@ record KeyChecker(BoundFlow flow, InputTimes inputTimes) {
     return notes;
   }
 
-  /** A live dataset can get the key at any moment. */
+  /** A live dataset can get the key at any moment, except in a snapshot. */
   private boolean isCheckable(Input input) {
     if (input.upstream() != null) {
       return false;
     }
     DatasetInfo dataset = flow.getDataset(input);
-    return !dataset.isLive()
+    return (readsOneSnapshot || !dataset.isLive())
         && dataset.statistics().rowCount() > 0
         && !dataset.schema().equals(ModelDataset.SCHEMA);
   }

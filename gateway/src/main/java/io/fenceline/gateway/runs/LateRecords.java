@@ -4,10 +4,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.DelayHistogram;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds in {@code samples} the records that miss the delay of their bar. */
 record LateRecords(Schedule schedule, List<Sample> samples) {
@@ -18,6 +22,48 @@ record LateRecords(Schedule schedule, List<Sample> samples) {
 
   /** A key is usually late if it has this many samples, and all are late. */
   private static final int MIN_KEY_SAMPLE_COUNT = 8;
+
+  /** A histogram's own sample can miss this fraction of a segment's records. */
+  private static final double MAX_UNSAMPLED_FRACTION = 1.0 / 256;
+
+  /**
+   * Tells from their statistics whether {@code segments} can have enough late records for a note,
+   * if all of those are in ({@code startTime}, {@code endTime}].
+   */
+  static boolean canBeNoted(
+      List<SegmentRef> segments, Schedule schedule, long startTime, long endTime) {
+    double lateCount = 0;
+    double rangeCount = 0;
+    for (SegmentRef segment : segments) {
+      SegmentStatistics statistics = segment.statistics();
+      if ((double) statistics.maxKnownTime() - statistics.minEventTime() > schedule.getDelay()) {
+        lateCount += statistics.rowCount() * estimateMaxLateFraction(statistics.delays(), schedule);
+      }
+      double overlap =
+          (double) Math.min(endTime, statistics.maxEventTime())
+              - Math.max(startTime, statistics.minEventTime());
+      double duration = (double) statistics.maxEventTime() - statistics.minEventTime();
+      rangeCount += statistics.rowCount() * (duration == 0 ? 1 : Math.max(0, overlap) / duration);
+    }
+    return lateCount > MIN_NOTED_FRACTION * rangeCount;
+  }
+
+  private static double estimateMaxLateFraction(
+      @Nullable DelayHistogram histogram, Schedule schedule) {
+    if (histogram == null || histogram.buckets().isEmpty()) {
+      return 1;
+    }
+    long lateCount =
+        histogram.buckets().stream()
+            .filter(bucket -> {
+              long bar = schedule.findBar(bucket.eventTime());
+              return bar >= schedule.getFirstBar()
+                  && bar <= schedule.getLastBar()
+                  && (double) bucket.knownTime() - schedule.getBarEnd(bar) > schedule.getDelay();
+            })
+            .count();
+    return Math.max(MAX_UNSAMPLED_FRACTION, (double) lateCount / histogram.buckets().size());
+  }
 
   /** Returns a note if many more than {@code knownFraction} are late, or all of one key. */
   Optional<String> describeRecords(String inputName, double knownFraction) {

@@ -283,7 +283,7 @@ final class RunPlanner {
         "A flow needs an input, whose frontier decides which windows can run");
     var checker = new InputChecker(flow, inputTimes);
     checker.checkLookAhead();
-    checker.noteNullExpressions();
+    checker.noteNullExpressions(sealed != null && !request.onSeal());
     if (sealed == null) {
       new StreamInputs(cluster).checkFlow(flow);
     }

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import static io.fenceline.core.Times.DAY;
 import static io.fenceline.core.Times.HOUR;
 import static io.fenceline.core.Times.MILLISECOND;
 import static io.fenceline.core.Times.SECOND;
@@ -11,6 +12,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
@@ -26,10 +28,12 @@ import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class DelayCheckerTest {
@@ -69,6 +73,40 @@ class DelayCheckerTest {
         .hasMessageContaining("delay");
   }
 
+  @Test
+  void notesLateRecordsOfARangeThatHasFewOfTheDatasetsSamples() {
+    List<String> notes = describeLastDays(/* lateKeyCount= */ 19, new AtomicInteger());
+
+    assertThat(notes).singleElement().asString().contains("About 95% of the records", "delay 1h");
+  }
+
+  @Test
+  void readsNoSegmentAgainForARangeOfTimelyRecords() {
+    var readCount = new AtomicInteger();
+
+    assertThat(describeLastDays(/* lateKeyCount= */ 0, readCount)).isEmpty();
+    assertThat(readCount).hasValue(0);
+  }
+
+  /** Of 20 keys, {@code lateKeyCount} come an hour late in the last 10 of 2,000 days. */
+  private static List<String> describeLastDays(int lateKeyCount, AtomicInteger readCount) {
+    var batches = new ArrayList<RecordBatchBuilder>();
+    for (int day = 1; day <= 2_000; day++) {
+      if (day % 100 == 1) {
+        batches.add(new RecordBatchBuilder(Schema.of()));
+      }
+      for (int key = 0; key < 20; key++) {
+        long lag = day > 1_990 && key < lateKeyCount ? HOUR : 0;
+        batches.getLast().addRow("K" + key, day * DAY, 0, day * DAY + lag, false);
+      }
+    }
+    String text = "input trades\nbar 1d\ndelay 5m\noutput n = sum(trades.size)";
+    DelayChecker checker = createChecker(batches, false, text, readCount);
+    checker.describeLateBars(new WindowRange(1, 2_000));
+    readCount.set(0);
+    return checker.describeLateBars(new WindowRange(1_991, 2_000));
+  }
+
   private static Optional<String> checkStreamOfRareKey(int laggingSecondCount) {
     return createChecker(laggingSecondCount, "bar 1s").describeMissingDelay();
   }
@@ -76,8 +114,7 @@ class DelayCheckerTest {
   /** The feed lags in its last seconds. The stream's key has one record, in the very last. */
   private static DelayChecker createChecker(int laggingSecondCount, String bar) {
     int secondCount = 200;
-    var segments = new LinkedHashMap<SegmentRef, Segment>();
-    DatasetStatistics statistics = DatasetStatistics.EMPTY;
+    var batches = new ArrayList<RecordBatchBuilder>();
     for (int firstSecond = 0; firstSecond < secondCount; firstSecond += 20) {
       var rows = new RecordBatchBuilder(Schema.of());
       for (int second = firstSecond; second < firstSecond + 20; second++) {
@@ -88,8 +125,19 @@ class DelayCheckerTest {
           rows.addRow(isRare ? "RARE" : "K" + key, eventTime, 0, eventTime + lag, false);
         }
       }
+      batches.add(rows);
+    }
+    String text = "input trades keys [\"RARE\"]\n" + bar + "\noutput n = sum(trades.size)";
+    return createChecker(batches, true, text, new AtomicInteger());
+  }
+
+  private static DelayChecker createChecker(
+      List<RecordBatchBuilder> batches, boolean isLive, String text, AtomicInteger readCount) {
+    var segments = new LinkedHashMap<SegmentRef, Segment>();
+    DatasetStatistics statistics = DatasetStatistics.EMPTY;
+    for (RecordBatchBuilder rows : batches) {
       EncodedSegment encoded = SegmentWriter.write(rows.build());
-      var blob = new BlobRef(null, ContentHash.of("second" + firstSecond), 1_000, List.of());
+      var blob = new BlobRef(null, ContentHash.of("segment" + segments.size()), 1_000, List.of());
       segments.put(
           new SegmentRef(blob, encoded.statistics()),
           Segment.open(encoded.bytes(), encoded.statistics()));
@@ -98,10 +146,10 @@ class DelayCheckerTest {
     Schema schema = SampleFlows.SCHEMA;
     var dataset =
         new DatasetInfo(
-            "trades", ContentHash.ZERO, 1, schema, 0, true, ContentHash.ZERO, statistics, null);
+            "trades", ContentHash.ZERO, 1, schema, 0, isLive, ContentHash.ZERO, statistics, null);
     CompiledFlow compiled =
         FlowCompiler.compile(
-            FlowSource.of("input trades keys [\"RARE\"]\n" + bar + "\noutput n = sum(trades.size)"),
+            FlowSource.of(text),
             Map.of(),
             _ -> Optional.of(new DatasetBinding(ContentHash.ZERO, schema)));
     var flow =
@@ -114,6 +162,14 @@ class DelayCheckerTest {
             List.of(),
             RestatedLags.NONE);
     var manifests = new FakeManifestReader(segments.keySet());
-    return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get));
+    return new DelayChecker(
+        flow,
+        new InputReads(flow),
+        new InputTimes(
+            manifests,
+            segment -> {
+              readCount.incrementAndGet();
+              return segments.get(segment);
+            }));
   }
 }

@@ -360,6 +360,22 @@ class RunDefaultsIT {
   }
 
   @Test
+  void notesAKeyThatTheSnapshotOfALiveDatasetLacks() {
+    importRows("opened", createDailyRows(2, 4, 16));
+    cluster.runCli("dataset", "open", "opened").requireOutput();
+    sealSnapshot("opened");
+
+    CliResult run =
+        runFlow(
+            "input opened\nbar 1d\nlet x = last(opened.price)\noutput y = x / at_key(x, \"SPY\")",
+            "--to",
+            "2024-01-04");
+
+    assertThat(cluster.getClient().getRun(run.requireOutput()).notes())
+        .anyMatch(note -> note.contains("\"SPY\") is always null"));
+  }
+
+  @Test
   void notesUnsealedRowsAndAnUnsealedBackfill() {
     importRows("stale", createDailyRows(2, 4, 16));
     String snapshotId = sealSnapshot("stale");
