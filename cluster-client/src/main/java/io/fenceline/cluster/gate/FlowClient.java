@@ -18,6 +18,7 @@ import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.StoredCheckpoint;
 import java.time.Duration;
@@ -89,6 +90,11 @@ public final class FlowClient {
       }
       throw e;
     }
+  }
+
+  /** A restore or forced recovery can lose a run and keep those that were started for it. */
+  public boolean isRunning(RunId runId) {
+    return findRun(runId).filter(run -> run.state() == RunState.RUNNING).isPresent();
   }
 
   /** Lists the supervised runs of all shards. */

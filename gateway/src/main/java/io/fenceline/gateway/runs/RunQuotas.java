@@ -2,6 +2,7 @@ package io.fenceline.gateway.runs;
 
 import io.fenceline.client.users.Quota;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.ClusterClients;
@@ -10,6 +11,7 @@ import io.fenceline.protocol.catalog.ReservationRequest.AddReservation;
 import io.fenceline.protocol.catalog.ReservationRequest.ListReservations;
 import io.fenceline.protocol.catalog.ReservationRequest.RemoveReservation;
 import io.fenceline.protocol.catalog.ReservationRequest.Reservations;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +50,7 @@ final class RunQuotas {
   }
 
   private final ClusterClients cluster;
+  private final FlowClient flows;
   private final OutputAdmission admission;
 
   /** Keeps a gateway's requests for one user from repeating each other's reads. */
@@ -55,6 +59,7 @@ final class RunQuotas {
   RunQuotas(ClusterClients cluster, OutputAdmission admission) {
     this.admission = admission;
     this.cluster = cluster;
+    flows = new FlowClient(cluster.node());
   }
 
   Usage readUsage(String user) {
@@ -78,6 +83,17 @@ final class RunQuotas {
       List<RunSpec> specs,
       Supplier<Usage> firstUsage,
       Supplier<R> submitter) {
+    return submitWithinQuota(user, quota, specs, firstUsage, () -> {}, submitter);
+  }
+
+  /** {@code precondition} can refuse a reservation. It runs after the usage has been checked. */
+  <R> R submitWithinQuota(
+      String user,
+      Quota quota,
+      List<RunSpec> specs,
+      Supplier<Usage> firstUsage,
+      Runnable precondition,
+      Supplier<R> submitter) {
     var reservation =
         new Reservation(
             specs.getFirst().mode() == RunMode.LIVE,
@@ -96,7 +112,11 @@ final class RunQuotas {
             user,
             reservation,
             firstUsage,
-            usage -> checkUsage(user, quota, usage, reservation, isUpstream));
+            usage -> {
+              checkWithoutOrphans(
+                  usage, each -> checkUsage(user, quota, each, reservation, isUpstream));
+              precondition.run();
+            });
     R result;
     boolean wasReserved;
     try {
@@ -144,6 +164,36 @@ final class RunQuotas {
       specs.forEach(spec -> cluster.gate().cancelRun(spec.runId()));
       throw e;
     }
+  }
+
+  /** Looks for orphans only after a refusal, because that decodes the metadata of every run. */
+  private void checkWithoutOrphans(Usage usage, Consumer<Usage> check) {
+    try {
+      check.accept(usage);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.QUOTA_EXCEEDED) {
+        throw e;
+      }
+      Set<RunId> runIds =
+          usage.runningRuns().stream().map(RunStatus::runId).collect(Collectors.toSet());
+      List<RunStatus> runs =
+          usage.runningRuns().stream().filter(run -> !isOrphan(run, runIds)).toList();
+      if (runs.size() == usage.runningRuns().size()) {
+        throw e;
+      }
+      check.accept(new Usage(usage.version(), usage.reservations(), runs));
+    }
+  }
+
+  /** Returns whether {@link RunSupervisor} will cancel {@code run}, whose reader has ended. */
+  private boolean isOrphan(RunStatus run, Set<RunId> listedRunIds) {
+    RunLinks.Origin origin = RunLinks.of(run).origin();
+    // The shards are not listed at one instant, so a listing can lack a running reader.
+    return origin != null
+        && run.mode() != RunMode.LIVE
+        && !ResultRestorer.isRestoration(run)
+        && !listedRunIds.contains(origin.runId())
+        && !flows.isRunning(origin.runId());
   }
 
   private void checkUsage(

@@ -158,7 +158,7 @@ final class RunSupervisor implements AutoCloseable {
       return false;
     }
     if (run.mode() != RunMode.LIVE) {
-      boolean isUnneeded = !runningIds.contains(origin.runId()) && !isRunning(origin.runId());
+      boolean isUnneeded = !runningIds.contains(origin.runId()) && !flows.isRunning(origin.runId());
       if (isUnneeded) {
         cluster.gate().cancelRun(run.runId());
       }
@@ -192,15 +192,10 @@ final class RunSupervisor implements AutoCloseable {
         return;
       }
       cluster.gate().awaitRun(awaitedIds.getFirst(), INTERVAL);
-      if (origin != null && !isRunning(origin.runId())) {
+      if (origin != null && !flows.isRunning(origin.runId())) {
         return;
       }
     }
-  }
-
-  /** A restore or forced recovery can lose a run and keep those that were started for it. */
-  private boolean isRunning(RunId runId) {
-    return flows.findRun(runId).filter(run -> run.state() == RunState.RUNNING).isPresent();
   }
 
   /** Returns the runs after whose end {@code run} needs attention again. */

@@ -238,7 +238,7 @@ final class UpstreamRuns {
       run =
           spec.mode() == RunMode.LIVE
               ? cluster.gate().submitRun(spec)
-              : submitWithinQuota(spec, link, isContinuous);
+              : submitWithinQuota(spec, link, origin.runId(), isContinuous);
       onStart.accept(run);
     }
     return checkNotFailed(run, link);
@@ -262,7 +262,7 @@ final class UpstreamRuns {
    * Unfinished runs' estimates do not count if {@code isContinuous}, so they fail no stream or
    * on-seal run.
    */
-  private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, boolean isContinuous) {
+  private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, RunId originId, boolean isContinuous) {
     var isAdmitted = new AtomicBoolean();
     try {
       var quota = Quota.UNSET.withMaxStoredBytes(admission.getQuota(spec.owner()).maxStoredBytes());
@@ -272,6 +272,14 @@ final class UpstreamRuns {
           isContinuous ? Quota.UNSET : quota,
           List.of(spec),
           () -> quotas.readUsage(spec.owner()),
+          () -> {
+            // Another gateway can have failed the reader for its quota, before the user made room.
+            if (!flows.isRunning(originId)) {
+              throw new FencelineException(
+                  ErrorCode.UNAVAILABLE,
+                  "Run %s has ended, and needs no input".formatted(originId));
+            }
+          },
           () -> {
             isAdmitted.set(true);
             return cluster.gate().submitRun(spec.withByteQuota(quota.maxStoredBytes() != null));

@@ -9,10 +9,15 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.client.users.Quota;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.RetryAfterException;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.access.StorageUsage;
+import io.fenceline.gateway.flows.FlowRegistry;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.testing.cluster.TestCluster;
@@ -22,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,6 +36,8 @@ import org.junit.jupiter.api.Timeout;
 /** Without a worker, no run finishes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AdmissionIT {
+  private static final AtomicInteger UPSTREAM_COUNT = new AtomicInteger();
+
   @AutoClose private static TestCluster cluster;
   private static ClusterClients clients;
   private final AtomicInteger flowCount = new AtomicInteger();
@@ -96,6 +104,62 @@ class AdmissionIT {
         .hasMessageContaining("max_active_runs=1");
 
     assertThat(listRunIds("carol")).hasSize(1).doesNotContain(runId);
+  }
+
+  @Test
+  void upstreamRunOfAnEndedReaderTakesNoQuota() {
+    var client = new FencelineClient(addUser("dave", "--max-active-runs=1"), Duration.ZERO);
+    List<RunRequest> readers = Stream.generate(this::createReader).limit(3).toList();
+
+    // The supervisor can cancel one upstream run before the next submission, but hardly each.
+    for (RunRequest reader : readers) {
+      String runId = client.submitRun(reader).runId();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> listRunIds("dave").indexOf(RunId.parse(runId)) > 0);
+      client.cancelRun(runId);
+    }
+
+    assertThat(submitRun(client)).isIn(listRunIds("dave"));
+  }
+
+  /** Every gateway supervises a reader, and one can still do so after another has failed it. */
+  @Test
+  void lateSupervisorStartsNoUpstreamRunForAFailedReader() {
+    var client = new FencelineClient(addUser("erin", "--max-stored-bytes=10kB"));
+    String runId = client.submitRun(createReader()).runId();
+    assertThatThrownBy(() -> client.awaitRun(runId, _ -> {}).checkNotFailed())
+        .hasMessageContaining("Cannot publish");
+    RunStatus reader = clients.gate().getRun(RunId.parse(runId));
+    var usage = new StorageUsage(clients, _ -> Quota.UNSET.withMaxStoredBytes(1L << 30));
+    var upstreams =
+        new UpstreamRuns(
+            clients,
+            new FlowClient(clients.node()),
+            new StoredFlows(clients, new FlowRegistry(clients)),
+            new OutputAdmission(clients, usage),
+            _ -> {});
+
+    assertThatThrownBy(() ->
+            upstreams.publishWindows(
+                new RunningRun(reader, /* isBlocked= */ true, /* retryCount= */ 0),
+                RunLinks.of(reader).upstreams().getFirst(),
+                reader.snapshotId()))
+        .hasMessageContaining("has ended");
+
+    assertThat(clients.gate().streamRuns("erin", null)).hasSize(1);
+  }
+
+  /** Returns a run with one row a window, whose input flow has about 128 kB to publish. */
+  private RunRequest createReader() {
+    int index = UPSTREAM_COUNT.incrementAndGet();
+    String upstream =
+        "flow up%d\ninput prices\nbar 1d\noutput x = %1$d * last(prices.price)".formatted(index);
+    FencelineClient admin = cluster.getClient();
+    admin.cancelRun(admin.submitRun(RunRequest.builder(upstream).build()).runId());
+    return RunRequest.builder(
+            "input \"admin:up%d@1\" as up\nbar 1d\noutput x = cs_sum(last(up.x))".formatted(index))
+        .build();
   }
 
   private RunId submitRun(FencelineClient client) {

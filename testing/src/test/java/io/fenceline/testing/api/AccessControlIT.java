@@ -4,7 +4,6 @@ import static io.fenceline.testing.api.ApiCluster.assertFailure;
 import static io.fenceline.testing.api.ApiCluster.runCliAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
@@ -31,7 +30,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -280,13 +278,7 @@ class AccessControlIT {
         cluster.writeFile(
             "top.flow",
             "input \"admin:signal@1\" as s\nbar 1d\noutput y = last(s.x)\noutput z = -y\nfilter cs_top(y, 1)");
-    // The estimate of a run that has just ended can count for a moment longer.
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> runCliAs(config, "run", filtered),
-            result -> !result.stderr().contains("[QUOTA_EXCEEDED] Wait for unfinished runs"))
-        .requireOutput();
+    runCliAs(config, "run", filtered).requireOutput();
   }
 
   @Test
