@@ -21,6 +21,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -119,8 +120,14 @@ final class SinkTopic implements AutoCloseable {
 
   /** Returns the committed cursor, which stays current only after {@link #fenceOtherWriters}. */
   @Nullable Cursor readCursor() {
-    OffsetAndMetadata offset =
-        consumer.committed(Set.of(cursorPartition), TIMEOUT).get(cursorPartition);
+    OffsetAndMetadata offset;
+    try {
+      offset = consumer.committed(Set.of(cursorPartition), TIMEOUT).get(cursorPartition);
+    } catch (TimeoutException _) {
+      throw new KafkaException(
+          "the brokers did not return the sink's cursor within %d s. If that lasts while they are up, they have left a transaction hanging. See 'Hanging transactions' in docs/kafka-sinks.md"
+              .formatted(TIMEOUT.toSeconds()));
+    }
     // A reset of the group's offsets leaves no metadata.
     return offset == null || offset.metadata().isEmpty()
         ? null

@@ -5,15 +5,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Reader;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
+import kafka.server.BrokerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.common.utils.Time;
+import scala.Option;
 
 /** A real Kafka broker in this process, on loopback ports. Node 1 is also the controller. */
 public final class KafkaBroker implements AutoCloseable {
@@ -82,9 +85,25 @@ public final class KafkaBroker implements AutoCloseable {
     server.startup();
   }
 
+  /**
+   * Stops the transaction coordinator first, at any step of a transaction. That of Kafka 4.3 and
+   * 4.4 would drop the markers of partitions that have just lost their leader, and so leave
+   * transactions open for ever.
+   */
   void stopServer() {
+    getBrokerServer().transactionCoordinator().shutdown();
     server.shutdown();
     server.awaitShutdown();
+  }
+
+  private BrokerServer getBrokerServer() {
+    try {
+      Field field = KafkaRaftServer.class.getDeclaredField("broker");
+      field.setAccessible(true);
+      return (BrokerServer) ((Option<?>) field.get(server)).get();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
   }
 
   @Override
