@@ -13,6 +13,7 @@ import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -95,16 +96,22 @@ final class PythonKernel implements TableKernel {
   private PythonCall.Result executeTwice(PythonCall call) {
     CompletableFuture<Optional<ContentHash>> reply =
         PythonCallRepeater.getPeer().repeatCall(call.toRepeatedCall(plugin));
-    PythonCall.Result result = PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
+    boolean hasNoPeer = reply.isDone() && Futures.await(reply).isEmpty();
+    List<PythonCall.Result> results =
+        PythonMemory.SHARED.executeCall(plugin, call, hasNoPeer ? 2 : 1);
+    PythonCall.Result result = results.getFirst();
     Optional<ContentHash> peerHash;
     try (var _ = Trace.enterPhase(Phase.PLUGIN)) {
       peerHash = Futures.await(reply);
     }
+    if (peerHash.isEmpty() && !hasNoPeer) {
+      // One of these two sandboxes can be that of the first result.
+      results = PythonMemory.SHARED.executeCall(plugin, call, 2);
+    }
     Stream<ContentHash> otherHashes =
         peerHash.isPresent()
             ? peerHash.stream()
-            : PythonMemory.SHARED.executeCall(plugin, call, 2).stream()
-                .map(PythonCall.Result::hashValues);
+            : results.stream().map(PythonCall.Result::hashValues);
     if (!otherHashes.allMatch(result.hashValues()::equals)) {
       throw new FencelineException(
           ErrorCode.OPERATOR_FAILED,

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -167,6 +168,23 @@ class PythonPluginTest {
 
     assertThatThrownBy(() -> createKernel(plugin).computeValues(TABLE))
         .hasMessageContaining("is not deterministic");
+  }
+
+  @Test
+  void failsAFunctionThatIsNotDeterministicIfTheOtherWorkerFails() {
+    PythonPlugin plugin =
+        loadPlugin("return {'key': ['A'], 'y': [int.from_bytes(os.getrandom(6))]}");
+    var repeater = new PythonCallRepeater();
+    try {
+      repeater.setPeer(_ ->
+          new CompletableFuture<Optional<ContentHash>>()
+              .completeOnTimeout(Optional.empty(), 100, TimeUnit.MILLISECONDS));
+
+      assertThatThrownBy(() -> createKernel(plugin).computeValues(TABLE))
+          .hasMessageContaining("two processes returned different values");
+    } finally {
+      repeater.setPeer(PythonCallRepeater.NO_PEER);
+    }
   }
 
   @Test

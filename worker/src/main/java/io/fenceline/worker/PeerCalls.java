@@ -3,6 +3,7 @@ package io.fenceline.worker;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
 import io.fenceline.flow.operator.CallRepeater;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -56,25 +57,28 @@ final class PeerCalls implements CallRepeater.Peer {
 
   @Override
   public CompletableFuture<Optional<ContentHash>> repeatCall(CallRepeater.Call call) {
-    return CompletableFuture.supplyAsync(() -> sendCall(call), Thread::startVirtualThread)
-        .exceptionally(_ -> Optional.empty());
+    Optional<NodeInfo> peer;
+    try {
+      peer = call.request().length > MAX_REQUEST_BYTE_COUNT ? Optional.empty() : selectPeer(call);
+    } catch (FencelineException _) {
+      peer = Optional.empty();
+    }
+    return peer.map(node ->
+            CompletableFuture.supplyAsync(
+                    () -> Optional.of(sendCall(node, call)), Thread::startVirtualThread)
+                .exceptionally(_ -> Optional.empty()))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  private Optional<ContentHash> sendCall(CallRepeater.Call call) {
-    if (call.request().length > MAX_REQUEST_BYTE_COUNT) {
-      return Optional.empty();
-    }
-    return selectPeer(call)
-        .map(peer -> {
-          ContentHash hash =
-              context
-                  .getTransport()
-                  .call(
-                      peer.address(),
-                      new RepeatCall(call.plugin(), Payload.of(call.request()), call.valueCount()));
-          repeatedCount.increment();
-          return hash;
-        });
+  private ContentHash sendCall(NodeInfo peer, CallRepeater.Call call) {
+    ContentHash hash =
+        context
+            .getTransport()
+            .call(
+                peer.address(),
+                new RepeatCall(call.plugin(), Payload.of(call.request()), call.valueCount()));
+    repeatedCount.increment();
+    return hash;
   }
 
   /** Prefers another host, and keeps to one peer for a plug-in, whose sandbox then stays warm. */

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.plugin.PythonCallRepeater;
 import io.fenceline.plugin.PythonPlugin;
 import io.fenceline.reference.RecordVersion;
 import io.fenceline.reference.TestCatalog;
@@ -21,9 +23,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -54,6 +60,7 @@ class PythonStageTest {
       """;
 
   private static final List<String> KEYS = List.of("B", "A", "é", "D", "C");
+  private static final PythonCallRepeater REPEATER = new PythonCallRepeater();
 
   private static Map<String, byte[]> plugins = Map.of();
 
@@ -64,6 +71,25 @@ class PythonStageTest {
   @BeforeAll
   static void pinEnvironment() {
     plugins = Map.of("probe", PythonPlugin.pinEnvironment(SOURCE.getBytes(UTF_8)));
+  }
+
+  /**
+   * A call takes a process of its own, and the modes make the same calls. So the other worker, with
+   * which each call is compared, executes each distinct call once.
+   */
+  @BeforeAll
+  static void addPeer() {
+    Map<ContentHash, ContentHash> resultHashes = new ConcurrentHashMap<>();
+    REPEATER.setPeer(call -> 
+CompletableFuture.completedFuture(
+            Optional.of(
+                resultHashes.computeIfAbsent(
+                    ContentHash.of(call.request()), _ -> REPEATER.executeCall(call)))));
+  }
+
+  @AfterAll
+  static void removePeer() {
+    REPEATER.setPeer(_ -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   @ParameterizedTest

@@ -11,7 +11,10 @@ public interface CallRepeater {
 
   /** Sends a call to another worker. */
   interface Peer {
-    /** Completes with that worker's {@link #executeCall}, or with nothing if none answers. */
+    /**
+     * Completes with that worker's {@link #executeCall}, or with nothing if none answers. Without a
+     * worker to ask, the result is complete already.
+     */
     CompletableFuture<Optional<ContentHash>> repeatCall(Call call);
   }
 
