@@ -183,7 +183,9 @@ class FlowCompilerTest {
 
   @Test
   void refusesUnknownDefinitionFormat() {
-    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 99))))
-        .hasMessageContaining("formatVersion=99");
+    int version = FlowDefinition.FORMAT_VERSION + 1;
+
+    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", version))))
+        .hasMessageContaining("formatVersion=" + version);
   }
 }

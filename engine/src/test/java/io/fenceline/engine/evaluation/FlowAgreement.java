@@ -63,13 +63,13 @@ final class FlowAgreement {
   static void assertAgreementOnRandomData(
       String text, List<String> keys, Map<String, byte[]> plugins) {
     long valueCount = 0;
-    for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 2); seed++) {
+    for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 3); seed++) {
       var random = new SplittableRandom(seed + text.hashCode());
       TestCatalog data = new DataGenerator(random, Precision.QUANTIZED).generateCatalog(keys);
       var catalog = new TestCatalog(data.datasets(), data.calendars(), plugins);
       String header =
           "input trades\ninput quotes\ninput listing\ninput splits\nbar 1m\nwindow %dm\n"
-              .formatted(1 + 2 * (seed % 2));
+              .formatted(1 + 2 * seed % 3);
       valueCount +=
           assertAgreement(header + text.replace(';', '\n'), catalog, random).stream()
               .flatMap(window -> window.rows().values().stream())

@@ -80,8 +80,8 @@ class PythonStageTest {
   @BeforeAll
   static void addPeer() {
     Map<ContentHash, ContentHash> resultHashes = new ConcurrentHashMap<>();
-    REPEATER.setPeer(call -> 
-CompletableFuture.completedFuture(
+    REPEATER.setPeer(call ->
+        CompletableFuture.completedFuture(
             Optional.of(
                 resultHashes.computeIfAbsent(
                     ContentHash.of(call.request()), _ -> REPEATER.executeCall(call)))));

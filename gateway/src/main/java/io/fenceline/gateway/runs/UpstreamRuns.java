@@ -262,7 +262,8 @@ final class UpstreamRuns {
    * Unfinished runs' estimates do not count if {@code isContinuous}, so they fail no stream or
    * on-seal run.
    */
-  private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, RunId originId, boolean isContinuous) {
+  private RunStatus submitWithinQuota(
+      RunSpec spec, UpstreamLink link, RunId originId, boolean isContinuous) {
     var isAdmitted = new AtomicBoolean();
     try {
       var quota = Quota.UNSET.withMaxStoredBytes(admission.getQuota(spec.owner()).maxStoredBytes());

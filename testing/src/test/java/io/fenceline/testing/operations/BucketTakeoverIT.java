@@ -34,7 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Uses the default deletion delay of 7 days. Only the bucket's clock is advanced. */
+/** Uses a deletion delay of 7 days. Only the bucket's clock is advanced. */
 class BucketTakeoverIT {
   private static final String PREFIX = "takeover";
   private static final long SEVEN_DAYS_SECONDS = Duration.ofDays(7).toSeconds();
