@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.state.HistoryPosition;
 import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -124,6 +125,10 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     return read((_, _) -> replica.readCutoffs());
   }
 
+  CompletableFuture<Boolean> containsPosition(HistoryPosition position) {
+    return read((_, _) -> replica.containsPosition(position));
+  }
+
   /** Starts a branch if the group has begun or ceased to have a sole voter. */
   void updateBranch() {
     if (isLeader()
@@ -149,8 +154,17 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
 
   private CompletableFuture<Object> logBranchStart() {
     return proposals.addCommand(
-        new LoggedCommand<C>(replica.getCurrentTime(), null, hasSoleVoter()).encode(),
+        new LoggedCommand<C>(replica.getCurrentTime(), null, hasSoleVoter(), false).encode(),
         applier.getLeaderTerm());
+  }
+
+  /** The queue keeps the order, so no request has to wait for this command. */
+  private void logTermStart(long term) {
+    if (applier.callExclusively(replica::getPosition).termId() != 0) {
+      var _ =
+          proposals.addCommand(
+              new LoggedCommand<C>(replica.getCurrentTime(), null, null, true).encode(), term);
+    }
   }
 
   private void appendEntry(Task task) {
@@ -187,6 +201,7 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     if (hasSoleVoter()) {
       logBranchStart().thenRun(() -> applier.startLeading(term));
     } else {
+      logTermStart(term);
       applier.startLeading(term);
     }
   }

@@ -326,6 +326,9 @@ public final class RaftHost implements AutoCloseable {
                 members.stream().map(RaftMember::getKnownTerm).toList()));
     router.registerAsync(
         GetLogCutoffs.class, (request, _) -> getGroup(request.groupId()).readCutoffs());
+    router.registerAsync(
+        ContainsPosition.class,
+        (request, _) -> getGroup(request.groupId()).containsPosition(request.position()));
     router.register(GetLeadership.class, _ -> describeLeadership());
     router.registerAsync(
         WatchLeadership.class, (request, _) -> leadershipWatches.watchGroups(request));

@@ -253,6 +253,12 @@ public final class RaftMember implements LocalReplica {
   /** Reads about {@code maxByteCount} of the committed entries that the leader has stored. */
   public LogPage readCommittedEntries(long fromIndex, int maxByteCount) {
     long committedIndex = getCommittedIndex();
+    if (fromIndex > committedIndex + 1) {
+      throw new FencelineException(
+          ErrorCode.NOT_FOUND,
+          "The log of %s ends at index %d, before fromIndex=%d"
+              .formatted(groupId, committedIndex, fromIndex));
+    }
     LogPosition last = logStorage.getLastPosition();
     // The stored log is the leader's only once it has an entry of this term.
     long storedIndex = last.term() == getTerm() ? Math.min(committedIndex, last.index()) : 0;

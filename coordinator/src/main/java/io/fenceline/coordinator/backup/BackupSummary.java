@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.raft.state.HistoryPosition;
+import java.util.List;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.GroupHistory;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Describes a complete backup, which has everything that was acknowledged before {@code startTime}.
  *
  * @param history the catalog's; null before release 0.5.0
+ * @param positions each group's last command, by the group's index; null before release 0.7.0
  */
 public record BackupSummary(
     int formatVersion,
@@ -16,7 +19,8 @@ public record BackupSummary(
     int gateShardCount,
     long blobCount,
     long blobByteCount,
-    @Nullable GroupHistory history) {
+    @Nullable GroupHistory history,
+    @Nullable List<HistoryPosition> positions) {
   static final int FORMAT_VERSION = 2;
 
   static void checkFormatVersion(int formatVersion, String location) {

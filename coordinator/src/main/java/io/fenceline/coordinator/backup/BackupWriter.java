@@ -1,5 +1,10 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.raft.state.HistoryPosition;
+import io.fenceline.raft.ContainsPosition;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.blob.BlobClient;
@@ -46,6 +51,9 @@ public final class BackupWriter {
   private final BackupDirectory backup;
   private final long startTime;
 
+  /** Those of the backup that the current session replaces. */
+  private List<HistoryPosition> earlierPositions = List.of();
+
   public BackupWriter(NodeContext context, BackupRepository repository) {
     this.context = context;
     this.repository = repository;
@@ -71,11 +79,12 @@ public final class BackupWriter {
         if (verifiesAll) {
           session.verifyTables();
         }
+        List<HistoryPosition> positions = new ArrayList<>();
         for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
-          copyGroup(groupId, backup.findCompleteCheckpoint(groupId), stored);
+          positions.addFirst(copyGroup(groupId, backup.findCompleteCheckpoint(groupId), stored));
         }
         stored.finishPacks(NO_TIMEOUT);
-        BackupSummary summary = createSummary(stored, history, startTime);
+        BackupSummary summary = createSummary(stored, history, positions, startTime);
         session.commitCheckpoints(summary);
         finishCommit(session, new BackupState(startTime, false), NO_TIMEOUT);
         return summary;
@@ -100,17 +109,30 @@ public final class BackupWriter {
   /** Refuses to replace a backup that has what the cluster of {@code history} lacks. */
   BackupSession startSession(GroupHistory history) throws IOException {
     Directories.deleteRecursively(backup.getWorkDirectory());
+    earlierPositions = List.of();
     return repository.startSession(earlier -> checkReplaceable(history, earlier));
   }
 
-  BackupSummary createSummary(BackupBlobs stored, GroupHistory history, long time) {
+  /**
+   * Must precede each commit. Fails with {@code INVALID_STATE} if the cluster has lost a command of
+   * the new state at {@code positions}, or of the backup that it replaces.
+   */
+  BackupSummary createSummary(
+      BackupBlobs stored, GroupHistory history, List<HistoryPosition> positions, long time) {
+    if (!containsPositions(positions) || !containsPositions(earlierPositions)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The cluster has lost writes while it was copied, so %s keeps its earlier backup"
+              .formatted(repository));
+    }
     return new BackupSummary(
         BackupSummary.FORMAT_VERSION,
         time,
         context.getConfig().gateShardCount(),
         stored.getUsedCount(),
         stored.getUsedByteCount(),
-        history);
+        history,
+        positions);
   }
 
   /**
@@ -135,7 +157,9 @@ public final class BackupWriter {
 
   private void checkReplaceable(GroupHistory history, CompleteBackup earlier) {
     GroupHistory backupHistory = earlier.readHistory();
+    earlierPositions = Objects.requireNonNullElse(earlier.getSummary().positions(), List.of());
     if (!history.isDescendantOf(backupHistory)
+        || !containsPositions(earlierPositions)
         || (!history.firstTokens().equals(backupHistory.firstTokens())
             && (lacksCutoff(history, backupHistory) || hasLostEntriesOf(earlier)))
         || (earlier.getSummary().history() == null && !hasDatasetsOf(earlier))) {
@@ -144,6 +168,17 @@ public final class BackupWriter {
           "%s holds a backup of another cluster, or of writes that this cluster has lost, or it precedes a restore or forced recovery by an earlier release. Back up into another directory or prefix, or delete that backup first"
               .formatted(repository));
     }
+  }
+
+  /** A position without a term is from a feature level that lacks the request. */
+  private boolean containsPositions(List<HistoryPosition> positions) {
+    List<GroupId> groupIds = context.getConfig().listGroupIds();
+    return positions.isEmpty()
+        || (positions.size() == groupIds.size()
+            && groupIds.stream()
+                .map(groupId -> new ContainsPosition(groupId, positions.get(groupId.index())))
+                .filter(request -> request.position().termId() != 0)
+                .allMatch(context.getGroupClient()::call));
   }
 
   /** Returns whether the first epoch after {@code backupHistory} precedes release 0.5.0. */
@@ -173,7 +208,7 @@ public final class BackupWriter {
    * The first attempt can take hours, so it skips the blobs that are retired meanwhile. A later one
    * takes a newer checkpoint, copies only what is new, and has the stores keep that.
    */
-  private void copyGroup(GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored)
+  private HistoryPosition copyGroup(GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored)
       throws IOException {
     Path checkpoint = backup.getCheckpoint(startTime, groupId);
     Path previousAttempt = checkpoint.resolveSibling("previous-" + groupId);
@@ -187,7 +222,7 @@ public final class BackupWriter {
         isDownloading = true;
         download.downloadFiles(checkpoint, sharedCheckpoint);
         isDownloading = false;
-        CheckpointBlobs.processBlobs(
+        HistoryPosition position = CheckpointBlobs.processBlobs(
             checkpoint,
             backup.getWorkDirectory(),
             context,
@@ -196,7 +231,7 @@ public final class BackupWriter {
                 skippedCount.addAndGet(
                     new BlobCopier(context, blobs, stored).copyBlobs(page).size()));
         if (skippedCount.get() == 0) {
-          return;
+          return position;
         }
         Directories.deleteRecursively(previousAttempt);
         sharedCheckpoint = Files.move(checkpoint, previousAttempt);

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
@@ -24,8 +25,11 @@ final class CheckpointBlobs {
 
   private CheckpointBlobs() {}
 
-  /** Verifies a checkpoint, and passes the blobs that it references to {@code action}. */
-  static void processBlobs(
+  /**
+   * Verifies a checkpoint, passes the blobs that it references to {@code action}, and returns the
+   * position of its last command.
+   */
+  static HistoryPosition processBlobs(
       Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, PageAction action)
       throws IOException {
     Path stateDirectory =
@@ -37,6 +41,7 @@ final class CheckpointBlobs {
         action.processPage(page);
         page = ledger.listCommittedBlobs(page.getLast().blobId(), PAGE_SIZE);
       }
+      return HistoryPosition.readPosition(store);
     } finally {
       Directories.deleteRecursively(stateDirectory);
     }

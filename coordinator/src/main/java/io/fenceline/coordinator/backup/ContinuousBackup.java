@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.coordinator.catalog.CatalogMachine;
@@ -144,8 +145,10 @@ public final class ContinuousBackup {
       session.getBlobs().finishPacks(CLEANUP_TIMEOUT);
       Map<GroupId, RecordingStore> stores = new HashMap<>();
       mirrors.forEach((groupId, mirror) -> stores.put(groupId, mirror.flushState()));
+      List<HistoryPosition> positions =
+          mirrors.values().stream().map(GroupMirror::getPosition).toList().reversed();
       if (session.commitRound(
-          writer.createSummary(session.getBlobs(), history, startTime), stores)) {
+          writer.createSummary(session.getBlobs(), history, positions, startTime), stores)) {
         writer.finishCommit(session, new BackupState(startTime, true), CLEANUP_TIMEOUT);
       }
     }

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.core.BlobRef;
@@ -94,6 +95,10 @@ final class GroupMirror<C, M extends StateMachine<C>>
       tail.releaseBlobs(appliedEnd.entryIndex() - 1);
     } while (!page.isComplete());
     return pendingBlobs.isEmpty();
+  }
+
+  HistoryPosition getPosition() {
+    return replica.getPosition();
   }
 
   /** Returns the store, with all of the state. */

@@ -83,7 +83,7 @@ class BackupWriterTest {
     var backupHistory = new GroupHistory(List.of(), List.of(1L), List.of());
     Files.createFile(backup.getLockFile());
     Files.writeString(
-        backup.getSummaryFile(), Codec.toJson(new BackupSummary(1, 5, 1, 0, 0, backupHistory)));
+        backup.getSummaryFile(), Codec.toJson(new BackupSummary(1, 5, 1, 0, 0, backupHistory, null)));
     try (NodeContext context = openCoordinator(directory)) {
       RequestRouter router = context.getRouter();
       var history = new GroupHistory(List.of(20L), List.of(1L, 10L), List.of(10L));

@@ -9,18 +9,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * One command of a log entry. The commands of an entry are applied, and rejected, one by one.
  *
- * @param command the state machine's command, or null for the start of a token epoch or branch
+ * @param command the state machine's command, or null for the start of a token epoch, branch or
+ *     term
  * @param hasSoleVoter null except for the start of a {@link Lineage} branch
+ * @param isTermStart whether it only starts a term of the {@link TermTable}
  */
-public record LoggedCommand<C>(LogTime time, @Nullable C command, @Nullable Boolean hasSoleVoter) {
+public record LoggedCommand<C>(
+    LogTime time, @Nullable C command, @Nullable Boolean hasSoleVoter, boolean isTermStart) {
   /** A command without a policy. It is also the form of an entry of format version 1. */
   private static final byte UNLOGGED_POLICY_VERSION = 1;
 
   private static final byte COMMAND_FORMAT_VERSION = 4;
+  private static final byte TERM_START = 2;
   private static final int HEADER_BYTE_COUNT = 1 + 2 * Long.BYTES + Short.BYTES;
 
   public LoggedCommand(LogTime time, @Nullable C command) {
-    this(time, command, null);
+    this(time, command, null, false);
   }
 
   public byte[] encode() {
@@ -49,13 +53,19 @@ public record LoggedCommand<C>(LogTime time, @Nullable C command, @Nullable Bool
             formatVersion == COMMAND_FORMAT_VERSION ? readPolicy(buffer) : LogPolicy.RELEASE_0_3);
     byte[] body = readBytes(buffer, buffer.remaining());
     if (body.length == 1 && (body[0] == 0 || body[0] == 1)) {
-      return new LoggedCommand<>(time, null, body[0] == 1);
+      return new LoggedCommand<>(time, null, body[0] == 1, false);
+    }
+    if (body.length == 1 && body[0] == TERM_START) {
+      return new LoggedCommand<>(time, null, null, true);
     }
     return new LoggedCommand<>(
         time, body.length == 0 ? null : StateCodec.decode(body, commandType));
   }
 
   private byte[] encodeBody() {
+    if (isTermStart) {
+      return new byte[] {TERM_START};
+    }
     if (hasSoleVoter != null) {
       return new byte[] {(byte) (hasSoleVoter ? 1 : 0)};
     }

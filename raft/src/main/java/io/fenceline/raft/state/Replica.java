@@ -1,5 +1,6 @@
 package io.fenceline.raft.state;
 
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class Replica<C, M extends StateMachine<C>> {
   private final List<GroupListener<M>> listeners = new ArrayList<>();
   private final PolicySelector policies = new PolicySelector(LogPolicy.PREVIOUS, LogPolicy.CURRENT);
   private RecordStore records;
+  private volatile TermTable terms;
   private volatile M machine;
   private volatile Lineage lineage;
   private volatile LogTime appliedTime;
@@ -43,6 +45,7 @@ public final class Replica<C, M extends StateMachine<C>> {
     records = new RecordStore(store);
     machine = machineFactory.apply(store);
     lineage = Lineage.read(records);
+    terms = new TermTable(records);
     appliedTime = readAppliedTime(records);
     advanceElapsedTime(appliedTime.elapsedNanos());
   }
@@ -53,6 +56,16 @@ public final class Replica<C, M extends StateMachine<C>> {
 
   public LogCutoffs readCutoffs() {
     return LogCutoffs.readCutoffs(records);
+  }
+
+  /** Returns the position of the last applied command. */
+  public HistoryPosition getPosition() {
+    return terms.getPosition(appliedTime);
+  }
+
+  /** Returns whether it has applied every command up to {@code position}. */
+  public boolean containsPosition(HistoryPosition position) {
+    return terms.containsPosition(position, appliedTime);
   }
 
   /** Thread-safe. */
@@ -96,11 +109,19 @@ public final class Replica<C, M extends StateMachine<C>> {
   public Object applyEntry(LoggedCommand<C> entry) {
     long previousWallNanos = appliedTime.wallNanos();
     LogTime time = PolicySelector.advanceTime(appliedTime, entry.time());
+    // A token epoch or branch can be the first command of a leader, so each starts a term too.
+    if ((entry.command() == null || terms.isEmpty())
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_7)) {
+      terms.startTerm(appliedTime, time);
+    }
     appliedTime = time;
     advanceElapsedTime(time.elapsedNanos());
     if (lineage.historyIds().isEmpty() && time.policy().assignsHistoryId()) {
       lineage =
           new Lineage(List.of(time.wallNanos()), false, null, List.of(), false).write(records);
+    }
+    if (entry.isTermStart()) {
+      return time;
     }
     if (entry.hasSoleVoter() != null) {
       lineage = lineage.startBranch(time.wallNanos(), entry.hasSoleVoter()).write(records);

@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
@@ -30,6 +31,12 @@ final class StandbyStreams {
 
     boolean hasFailed() {
       return hasStarted() ? attempt.resultNow().isRevoked() : attempt.isCompletedExceptionally();
+    }
+
+    /** Its state and windows can then be from rows that a forced recovery has dropped. */
+    boolean precedesEpochOf(Lease lease) {
+      return lease.fenceToken() - attempt.resultNow().getAssignment().lease().fenceToken()
+          >= Lease.MIN_EPOCH_STEP;
     }
 
     boolean isReady() {
@@ -104,7 +111,7 @@ final class StandbyStreams {
     if (standby == null) {
       return false;
     }
-    if (standby.hasStarted()) {
+    if (standby.hasStarted() && !standby.precedesEpochOf(attempt.getAssignment().lease())) {
       return standby.attempt().resultNow().promoteTo(attempt, Thread::startVirtualThread);
     }
     standby.stop();

@@ -2,6 +2,10 @@ package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.core.NodeId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.schedule.WindowRange;
@@ -28,11 +32,16 @@ class StandbyStreamsTest {
 
   @BeforeEach
   void startStandby() {
+    standbys.startStandby(createAssignment(1));
+  }
+
+  private static Assignment createAssignment(long fenceToken) {
     WindowRange windows = WindowRange.startingAt(0);
     var run =
         new RunSpec(
             RUN_ID, "alice", null, null, RunMode.LIVE, windows, false, 0, new byte[0], null, null);
-    standbys.startStandby(new Assignment(null, TaskKind.STREAM, run, windows, false, 0));
+    var lease = new Lease(GroupId.ofGateShard(0), "stream", new NodeId("worker"), fenceToken);
+    return new Assignment(lease, TaskKind.STREAM, run, windows, false, 0);
   }
 
   @Test
@@ -57,6 +66,16 @@ class StandbyStreamsTest {
     cursor.completeExceptionally(new IllegalStateException("injected"));
 
     assertThat(listRunIdsAt(StandbyStreams.MIN_RESTART_INTERVAL_NANOS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyIsPromotedOnlyInItsOwnTokenEpoch(boolean isNewEpoch) {
+    cursor.complete(0L);
+    var leased = new StandbyAttempt(createAssignment(isNewEpoch ? 2 + Lease.MIN_EPOCH_STEP : 2));
+
+    assertThat(standbys.promoteStandby(leased)).isEqualTo(!isNewEpoch);
+    assertThat(attempts.getFirst().isRevoked()).isEqualTo(isNewEpoch);
   }
 
   private List<RunId> listRunIdsAt(long timeNanos) {
