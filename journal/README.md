@@ -144,6 +144,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Reading manifests by time](manifest-pages.md)
 - [Evicting results without losing them](retention.md)
 - [Incremental and continuous backups](continuous-backup.md)
+- [How a backup knows that the cluster still has its writes](history-positions.md)
 
 ## Interfaces
 

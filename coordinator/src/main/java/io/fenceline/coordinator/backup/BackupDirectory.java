@@ -1,5 +1,8 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.cluster.PeriodicTask;
+import java.util.List;
+import java.util.UUID;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
@@ -26,9 +29,18 @@ import org.jspecify.annotations.Nullable;
 /** A backup in a directory, which a file lock protects. */
 public final class BackupDirectory extends BackupRepository {
   private final Path path;
+  private final String readerId;
+  private final DirectoryReaders readers;
 
   public BackupDirectory(Path path) {
+    this(path, UUID.randomUUID().toString());
+  }
+
+  /** A restore continues an interrupted one that has the same {@code readerId}. */
+  public BackupDirectory(Path path, String readerId) {
     this.path = path;
+    this.readerId = readerId;
+    readers = new DirectoryReaders(path);
   }
 
   @Override
@@ -44,9 +56,29 @@ public final class BackupDirectory extends BackupRepository {
   /** Needs no write access. */
   @Override
   public CompleteBackup openForRestore(BooleanSupplier isUnfinished) throws IOException {
-    Closeable lock = lockForReading();
+    Optional<Path> retained =
+        readers.findRetainedBackup(readerId).filter(_ -> isUnfinished.getAsBoolean());
+    BackupDirectory source = retained.map(BackupDirectory::new).orElse(this);
+    Closeable lock = source.lockForReading();
     try {
-      return new DirectoryBackup(lock);
+      long startTime = source.readSummary().startTime();
+      if (retained.isEmpty()) {
+        readers.deleteMarkers(readerId);
+      }
+      readers.writeMarker(readerId, startTime);
+      PeriodicTask renewals =
+          PeriodicTask.start(
+              "reader-marker",
+              ReaderMarker.RENEWAL_INTERVAL,
+              () -> readers.renewMarker(readerId, startTime));
+      return source.new DirectoryBackup(() -> {
+        try (lock) {
+          renewals.close();
+          if (!isUnfinished.getAsBoolean()) {
+            readers.deleteMarkers(readerId);
+          }
+        }
+      });
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -83,6 +115,10 @@ public final class BackupDirectory extends BackupRepository {
   BackupSession startSession(Consumer<CompleteBackup> check) throws IOException {
     if (Files.exists(getSummaryFile())) {
       check.accept(new DirectoryBackup(() -> {}));
+      readers.retainBackup(
+          readSummary().startTime(),
+          List.of(getSummaryFile(), getStateDirectory(), getBlobDirectory()),
+          getWorkDirectory());
     }
     Files.createDirectories(getBlobDirectory());
     return new DirectorySession(
@@ -99,6 +135,7 @@ public final class BackupDirectory extends BackupRepository {
         Directories.deleteRecursively(checkpoint);
       }
     }
+    readers.deleteUnusedFiles();
   }
 
   Path getLockFile() {

@@ -75,6 +75,17 @@ public final class BackupRestorer {
     }
   }
 
+  /** Refuses a data directory whose unfinished restore began with another backup. */
+  public void checkNoOtherRestore() {
+    Optional<Path> file = findMarkerFile(dataDirectory);
+    if (file.isPresent()) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "The unfinished restore began with another backup than the one in %s. Repeat 'cluster restore' with a copy of that backup, restore into a new --dir, or delete %s and run 'cluster up' to start without the missing blobs"
+              .formatted(backup, file.get()));
+    }
+  }
+
   /** Reports an unfinished restore of the coordinator's data directory, for which workers wait. */
   public static void registerMetric(NodeContext context) {
     findMarkerFile(context.getDataDirectory())

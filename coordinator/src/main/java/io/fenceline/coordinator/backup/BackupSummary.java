@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param history the catalog's; null before release 0.5.0
  * @param positions each group's last command, by the group's index; null before release 0.7.0
+ * @param lostBlobCount the referenced blobs that it lacks, because the cluster had lost them
  */
 public record BackupSummary(
     int formatVersion,
@@ -20,7 +21,8 @@ public record BackupSummary(
     long blobCount,
     long blobByteCount,
     @Nullable GroupHistory history,
-    @Nullable List<HistoryPosition> positions) {
+    @Nullable List<HistoryPosition> positions,
+    long lostBlobCount) {
   static final int FORMAT_VERSION = 2;
 
   static void checkFormatVersion(int formatVersion, String location) {

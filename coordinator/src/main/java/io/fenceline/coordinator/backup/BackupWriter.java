@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.protocol.catalog.ReadRequestFence;
+import io.fenceline.core.BlobRef;
 import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.raft.ContainsPosition;
 import java.util.List;
@@ -49,31 +51,47 @@ public final class BackupWriter {
   private final BlobClient blobs;
   private final BackupRepository repository;
   private final BackupDirectory backup;
-  private final long startTime;
+  private final String destination;
+  private long startTime;
 
-  /** Those of the backup that the current session replaces. */
-  private List<HistoryPosition> earlierPositions = List.of();
+  /** The backup that the current session has found, until its first commit replaces that. */
+  private @Nullable CompleteBackup earlierBackup;
+
+  private boolean hasCompleteBackup;
+  private LostBlobs lostBlobs = new LostBlobs();
 
   public BackupWriter(NodeContext context, BackupRepository repository) {
+    this(context, repository, repository.toString());
+  }
+
+  /** {@code destination} names the repository in the cluster's status. */
+  public BackupWriter(NodeContext context, BackupRepository repository, String destination) {
+    this.destination = destination;
     this.context = context;
     this.repository = repository;
     backup = repository.getLocalDirectory();
     blobs = new BlobClient(context);
-    startTime = context.getTimeSource().getWallNanos();
   }
 
   public BackupSummary writeBackup() throws IOException {
-    return writeBackup(false);
+    return writeBackup(/* verifiesAll= */ false, /* isContinuous= */ false);
   }
 
   /**
-   * With {@code verifiesAll}, it reads all blobs of the earlier backup, and replaces corrupt ones.
+   * Writes one complete backup.
+   *
+   * @param verifiesAll makes it read all blobs of the earlier backup, and replace corrupt ones
+   * @param isContinuous whether a follower continues it. Otherwise it fails after its commit if it
+   *     lacks more blobs than the earlier backup did
    */
-  public BackupSummary writeBackup(boolean verifiesAll) throws IOException {
+  public BackupSummary writeBackup(boolean verifiesAll, boolean isContinuous) throws IOException {
     checkNoUnfinishedRestore();
     try (var _ = repository.lockForWriting()) {
       GroupHistory history = fetchHistory();
       try (BackupSession session = startSession(history)) {
+        advanceStartTime();
+        long earlierLostCount =
+            earlierBackup == null ? 0 : earlierBackup.getSummary().lostBlobCount();
         BackupBlobs stored = session.getBlobs();
         stored.verifyPacks(verifiesAll ? Long.MAX_VALUE : SAMPLED_BYTE_COUNT);
         if (verifiesAll) {
@@ -84,9 +102,15 @@ public final class BackupWriter {
           positions.addFirst(copyGroup(groupId, backup.findCompleteCheckpoint(groupId), stored));
         }
         stored.finishPacks(NO_TIMEOUT);
-        BackupSummary summary = createSummary(stored, history, positions, startTime);
+        BackupSummary summary = createSummary(stored, history, positions);
         session.commitCheckpoints(summary);
-        finishCommit(session, new BackupState(startTime, false), NO_TIMEOUT);
+        finishCommit(session, isContinuous, NO_TIMEOUT);
+        if (!isContinuous && summary.lostBlobCount() > earlierLostCount) {
+          throw new FencelineException(
+              ErrorCode.BLOB_NOT_FOUND,
+              "The backup in %s has been written, but lacks %d blobs that the cluster has lost. Later backups will only warn of them"
+                  .formatted(repository, summary.lostBlobCount()));
+        }
         return summary;
       } finally {
         Directories.deleteRecursively(backup.getWorkDirectory());
@@ -102,6 +126,23 @@ public final class BackupWriter {
     }
   }
 
+  /** Returns the coordinators' time. This host's clock can be wrong. */
+  long fetchClusterTime() {
+    return context.getGroupClient().call(new ReadRequestFence(List.of())).clockTime();
+  }
+
+  /** Starts the next backup. Its time also names its checkpoints, so it is unique. */
+  void advanceStartTime() {
+    startTime = Math.max(fetchClusterTime(), startTime + 1);
+    if (earlierBackup != null && earlierBackup.getSummary().startTime() == startTime) {
+      startTime++;
+    }
+  }
+
+  BlobCopier createCopier(BackupBlobs stored) {
+    return new BlobCopier(context, blobs, stored, lostBlobs);
+  }
+
   GroupHistory fetchHistory() {
     return context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
   }
@@ -109,8 +150,22 @@ public final class BackupWriter {
   /** Refuses to replace a backup that has what the cluster of {@code history} lacks. */
   BackupSession startSession(GroupHistory history) throws IOException {
     Directories.deleteRecursively(backup.getWorkDirectory());
-    earlierPositions = List.of();
-    return repository.startSession(earlier -> checkReplaceable(history, earlier));
+    earlierBackup = null;
+    hasCompleteBackup = false;
+    lostBlobs = new LostBlobs();
+    return repository.startSession(earlier -> {
+      checkReplaceable(history, earlier);
+      earlierBackup = earlier;
+      hasCompleteBackup = true;
+    });
+  }
+
+  /** Makes the status expect rounds after the backup that the session has found. */
+  void recordFollower() {
+    if (earlierBackup != null) {
+      // An earlier release took that time from its host's clock.
+      recordBackup(Math.min(earlierBackup.getSummary().startTime(), fetchClusterTime()), true);
+    }
   }
 
   /**
@@ -118,48 +173,66 @@ public final class BackupWriter {
    * the new state at {@code positions}, or of the backup that it replaces.
    */
   BackupSummary createSummary(
-      BackupBlobs stored, GroupHistory history, List<HistoryPosition> positions, long time) {
-    if (!containsPositions(positions) || !containsPositions(earlierPositions)) {
+      BackupBlobs stored, GroupHistory history, List<HistoryPosition> positions) {
+    if (!containsPositions(positions) || (earlierBackup != null && !containsPositionsOf(earlierBackup))) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
           "The cluster has lost writes while it was copied, so %s keeps its earlier backup"
               .formatted(repository));
     }
+    checkLostBlobs(lostBlobs.takeUncheckedBlobs());
     return new BackupSummary(
         BackupSummary.FORMAT_VERSION,
-        time,
+        startTime,
         context.getConfig().gateShardCount(),
         stored.getUsedCount(),
         stored.getUsedByteCount(),
         history,
-        positions);
+        positions,
+        lostBlobs.getBlobCount());
   }
 
   /**
    * Reports a commit to the cluster, and deletes the packs that it has dropped for up to {@code
    * timeout}.
    */
-  void finishCommit(BackupSession session, BackupState state, Duration timeout) {
-    try {
-      new CatalogClient(context)
-          .putEntry(
-              BackupState.NAMESPACE,
-              BackupState.KEY,
-              Codec.encode(state),
-              RegistryEntry.ANY_VERSION);
-    } catch (FencelineException e) {
-      LOGGER.warn("The backup is complete, but the cluster's status lacks it: {}", e.getMessage());
-    }
+  void finishCommit(BackupSession session, boolean isContinuous, Duration timeout) {
+    earlierBackup = null;
+    hasCompleteBackup = true;
+    recordBackup(startTime, isContinuous);
     if (session.getBlobs().hasRetiredPacks() && !session.hasReaders()) {
       session.getBlobs().deleteRetiredPacks(timeout);
     }
   }
 
+  private void recordBackup(long time, boolean isContinuous) {
+    try {
+      new BackupRegistry(context).recordBackup(destination, time, isContinuous);
+    } catch (FencelineException e) {
+      LOGGER.warn("The backup is complete, but the cluster's status lacks it: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * A backup from before a lost blob can have its content in other blobs, as before a compaction.
+   * One that references the lost blob lacks it too.
+   */
+  private void checkLostBlobs(List<BlobRef> lost) {
+    if (!lost.isEmpty()
+        && hasCompleteBackup
+        && (earlierBackup == null
+            || !earlierBackup.referencesBlobs(lost, ReceiptPolicy.of(context)))) {
+      throw new FencelineException(
+          ErrorCode.BLOB_NOT_FOUND,
+          "The cluster has lost %d blobs, such as %s. The backup in %s precedes some and can have their content, so it is kept. Restore it, or back up into another directory or prefix"
+              .formatted(lost.size(), lost.getFirst().blobId(), repository));
+    }
+  }
+
   private void checkReplaceable(GroupHistory history, CompleteBackup earlier) {
     GroupHistory backupHistory = earlier.readHistory();
-    earlierPositions = Objects.requireNonNullElse(earlier.getSummary().positions(), List.of());
     if (!history.isDescendantOf(backupHistory)
-        || !containsPositions(earlierPositions)
+        || !containsPositionsOf(earlier)
         || (!history.firstTokens().equals(backupHistory.firstTokens())
             && (lacksCutoff(history, backupHistory) || hasLostEntriesOf(earlier)))
         || (earlier.getSummary().history() == null && !hasDatasetsOf(earlier))) {
@@ -168,6 +241,11 @@ public final class BackupWriter {
           "%s holds a backup of another cluster, or of writes that this cluster has lost, or it precedes a restore or forced recovery by an earlier release. Back up into another directory or prefix, or delete that backup first"
               .formatted(repository));
     }
+  }
+
+  private boolean containsPositionsOf(CompleteBackup earlier) {
+    return containsPositions(
+        Objects.requireNonNullElse(earlier.getSummary().positions(), List.of()));
   }
 
   /** A position without a term is from a feature level that lacks the request. */
@@ -229,7 +307,7 @@ public final class BackupWriter {
             groupId,
             page ->
                 skippedCount.addAndGet(
-                    new BlobCopier(context, blobs, stored).copyBlobs(page).size()));
+                    createCopier(stored).copyBlobs(page).size()));
         if (skippedCount.get() == 0) {
           return position;
         }

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.cluster.blob.BlobClient;
@@ -16,14 +17,14 @@ import java.util.Set;
 import java.util.stream.Gatherers;
 
 /** Copies blobs from the stores into a backup's packs. Not thread-safe. */
-record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored) {
+record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, LostBlobs lost) {
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
   /**
    * Marks each of one group's blobs as used once, and fetches those that the backup lacks.
    *
-   * @return the blobs that it has skipped, because they are retired and deleted. Any other missing
-   *     blob is a failure
+   * @return the blobs that it has skipped, because they are retired and deleted. A committed
+   *     blob that every store lacks is added to {@code lost} instead
    */
   List<BlobRef> copyBlobs(List<BlobRef> references) throws IOException {
     List<BlobRef> missing = references.stream().filter(blob -> !stored.markUsed(blob)).toList();
@@ -36,8 +37,10 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored) {
       for (Map.Entry<BlobRef, byte[]> blob : batches.next().entrySet()) {
         stored.addBlob(blob.getKey(), blob.getValue());
         skipped.remove(blob.getKey());
+        lost.removeBlob(blob.getKey());
       }
     }
+    skipped.removeIf(lost::containsBlob);
     return List.copyOf(skipped);
   }
 
@@ -58,10 +61,25 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored) {
                   new FencingProtocol.FindCommittedBlobs(
                       batch.getFirst().blobId().groupId(),
                       batch.stream().map(BlobRef::blobId).toList()));
-      if (committed.size() == batch.size()) {
+      if (committed.size() < batch.size()) {
+        return committed.isEmpty() ? Map.of() : readBlobs(committed);
+      }
+      if (e.getErrorCode() != ErrorCode.BLOB_NOT_FOUND) {
         throw e;
       }
-      return committed.isEmpty() ? Map.of() : readBlobs(committed);
+      return readIntactBlobs(batch);
     }
+  }
+
+  /** Bisects a batch of committed blobs of which every store lacks at least one. */
+  private Map<BlobRef, byte[]> readIntactBlobs(List<BlobRef> batch) {
+    if (batch.size() == 1) {
+      lost.addBlob(batch.getFirst());
+      return Map.of();
+    }
+    Map<BlobRef, byte[]> blobContents =
+        new LinkedHashMap<>(readBlobs(batch.subList(0, batch.size() / 2)));
+    blobContents.putAll(readBlobs(batch.subList(batch.size() / 2, batch.size())));
+    return blobContents;
   }
 }

@@ -84,7 +84,7 @@ class BucketBackup extends CompleteBackup {
   /** These files are not synced, so only the process that has written them uses them. */
   private Path fetchLogs() throws IOException {
     Path logDirectory = directory.resolve("logs");
-    if (!hasLogs) {
+    if (!hasLogs || !Files.exists(logDirectory)) {
       Files.createDirectories(logDirectory);
       Iterator<BucketHead.RedoLog> logs =
           LongStream.range(commit.firstLog(), commit.endLog())

@@ -1,5 +1,9 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.core.BlobRef;
+import io.fenceline.coordinator.lease.BlobLedger;
+import java.util.stream.Collectors;
+import io.fenceline.core.BlobId;
 import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
@@ -55,6 +59,23 @@ public abstract class CompleteBackup implements Closeable {
                     new CatalogMachine(store, policy)
                         .executeQuery(new CatalogQuery.ListDatasets()));
     return page.stream().map(dataset -> ((DatasetInfo) dataset).datasetId()).toList();
+  }
+
+  /** Returns whether its state references all of {@code blobs}. */
+  boolean referencesBlobs(List<BlobRef> blobs, ReceiptPolicy policy) {
+    return blobs.stream()
+        .map(BlobRef::blobId)
+        .collect(Collectors.groupingBy(BlobId::groupId))
+        .entrySet()
+        .stream()
+        .allMatch(group ->
+            readCheckpoint(
+                group.getKey(),
+                store ->
+                    new BlobLedger(store, new LeaseTable(group.getKey(), store), policy)
+                            .findCommittedBlobs(group.getValue())
+                            .size()
+                        == group.getValue().size()));
   }
 
   <T> T readCheckpoint(GroupId groupId, Function<KeyValueStore, T> reader) {

@@ -42,13 +42,17 @@ public final class ContinuousBackup {
   private final BackupRepository repository;
   private final BackupDirectory backup;
   private final BackupWriter writer;
-  private long startTime;
 
   public ContinuousBackup(NodeContext context, BackupRepository repository) {
+    this(context, repository, repository.toString());
+  }
+
+  /** {@code destination} names the repository in the cluster's status. */
+  public ContinuousBackup(NodeContext context, BackupRepository repository, String destination) {
     this.context = context;
     this.repository = repository;
     backup = repository.getLocalDirectory();
-    writer = new BackupWriter(context, repository);
+    writer = new BackupWriter(context, repository, destination);
   }
 
   /**
@@ -57,8 +61,8 @@ public final class ContinuousBackup {
    */
   public boolean canResume() throws IOException {
     try {
-      return context.getTimeSource().getWallNanos() - repository.readSummary().startTime()
-          < MAX_RESUMED_AGE.toNanos();
+      long ageNanos = writer.fetchClusterTime() - repository.readSummary().startTime();
+      return ageNanos >= 0 && ageNanos < MAX_RESUMED_AGE.toNanos();
     } catch (FencelineException e) {
       if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -74,7 +78,8 @@ public final class ContinuousBackup {
   public void followCluster() throws IOException {
     writer.checkNoUnfinishedRestore();
     try (var _ = repository.lockForWriting()) {
-      startTime = repository.readSummary().startTime();
+      // Fails without a complete backup.
+      var _ = repository.readSummary();
       while (true) {
         try {
           mirrorGroups();
@@ -97,7 +102,8 @@ public final class ContinuousBackup {
     ReceiptPolicy policy = ReceiptPolicy.of(context);
     Map<GroupId, GroupMirror<?, ?>> mirrors = new LinkedHashMap<>();
     try (BackupSession session = writer.startSession(history)) {
-      var copier = new BlobCopier(context, new BlobClient(context), session.getBlobs());
+      writer.recordFollower();
+      BlobCopier copier = writer.createCopier(session.getBlobs());
       for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
         mirrors.put(
             groupId,
@@ -129,7 +135,7 @@ public final class ContinuousBackup {
       GroupHistory firstHistory,
       List<List<Object>> lineages)
       throws IOException {
-    startTime = Math.max(context.getTimeSource().getWallNanos(), startTime + 1);
+    writer.advanceStartTime();
     GroupHistory history = writer.fetchHistory();
     boolean hasAllBlobs = true;
     for (GroupMirror<?, ?> mirror : mirrors.values()) {
@@ -148,8 +154,8 @@ public final class ContinuousBackup {
       List<HistoryPosition> positions =
           mirrors.values().stream().map(GroupMirror::getPosition).toList().reversed();
       if (session.commitRound(
-          writer.createSummary(session.getBlobs(), history, positions, startTime), stores)) {
-        writer.finishCommit(session, new BackupState(startTime, true), CLEANUP_TIMEOUT);
+          writer.createSummary(session.getBlobs(), history, positions), stores)) {
+        writer.finishCommit(session, /* isContinuous= */ true, CLEANUP_TIMEOUT);
       }
     }
   }

@@ -27,7 +27,7 @@ import java.util.stream.Gatherers;
  * A backup's own replica of one group. It starts from an export, applies the group's committed log,
  * and copies the blobs that its state comes to reference.
  *
- * <p>Invariant: each referenced blob is either marked as used once, or pending. Not thread-safe.
+ * <p>Invariant: each referenced blob is marked as used once, pending, or lost. Not thread-safe.
  */
 final class GroupMirror<C, M extends StateMachine<C>>
     implements AutoCloseable, BlobLedger.Listener {
@@ -114,7 +114,7 @@ final class GroupMirror<C, M extends StateMachine<C>>
 
   @Override
   public void onRetired(BlobRef blob) {
-    if (!pendingBlobs.remove(blob)) {
+    if (!pendingBlobs.remove(blob) && !copier.lost().removeBlob(blob)) {
       copier.stored().markUnused(blob);
     }
   }

@@ -15,10 +15,10 @@ import org.slf4j.LoggerFactory;
 final class ReaderMarker implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderMarker.class);
   private static final String DIRECTORY = "readers/";
-  private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
+  static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
 
   /** Leaves time to repeat an interrupted restore. */
-  private static final Duration LIFETIME = Duration.ofDays(1);
+  static final Duration LIFETIME = Duration.ofDays(1);
 
   private final ObjectStorage storage;
   private final String key;

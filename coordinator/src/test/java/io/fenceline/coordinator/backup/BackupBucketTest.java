@@ -235,7 +235,7 @@ class BackupBucketTest {
         blobs.addBlob(createReference(number), createContent(number));
         records.put(Key.of(1).add(number), createReference(number));
       }
-      var summary = new BackupSummary(BackupSummary.FORMAT_VERSION, round, 0, 3, 0, null, null);
+      var summary = new BackupSummary(BackupSummary.FORMAT_VERSION, round, 0, 3, 0, null, null, 0);
       do {
         blobs.finishPacks(NO_TIMEOUT);
       } while (!session.commitRound(summary, Map.of(GroupId.CATALOG, store)));

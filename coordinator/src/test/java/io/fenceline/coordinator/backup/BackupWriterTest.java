@@ -2,6 +2,8 @@ package io.fenceline.coordinator.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.protocol.catalog.ReadRequestFence;
+import io.fenceline.protocol.cluster.RequestStamp;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -51,6 +53,8 @@ class BackupWriterTest {
       router.register(
           GetGroupStatus.class, _ -> new GroupStatus(history, 1, 1, 1, 1, 0, List.of()));
       router.register(
+          ReadRequestFence.class, _ -> new ReadRequestFence.Reply(1, 2, new RequestStamp(0, 0)));
+      router.register(
           ReadExport.class,
           _ -> {
             throw new FencelineException(ErrorCode.UNAVAILABLE, "The connection was closed");
@@ -83,7 +87,7 @@ class BackupWriterTest {
     var backupHistory = new GroupHistory(List.of(), List.of(1L), List.of());
     Files.createFile(backup.getLockFile());
     Files.writeString(
-        backup.getSummaryFile(), Codec.toJson(new BackupSummary(1, 5, 1, 0, 0, backupHistory, null)));
+        backup.getSummaryFile(), Codec.toJson(new BackupSummary(1, 5, 1, 0, 0, backupHistory, null, 0)));
     try (NodeContext context = openCoordinator(directory)) {
       RequestRouter router = context.getRouter();
       var history = new GroupHistory(List.of(20L), List.of(1L, 10L), List.of(10L));

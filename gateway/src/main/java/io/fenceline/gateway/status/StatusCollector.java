@@ -95,18 +95,17 @@ final class StatusCollector {
         limitWait(
             CompletableFuture.supplyAsync(sources::listWarnings, Thread::startVirtualThread),
             REPLY_TIMEOUT);
-    var backupReply = askGroup(new CatalogQuery.GetEntry(BackupState.NAMESPACE, BackupState.KEY));
+    var backupReply = askGroup(new CatalogQuery.ListEntries(BackupState.NAMESPACE, "", null));
     Report nodes = collectNodeReport();
     Optional<LiveMonitor.Observation> live = Futures.await(reply);
     List<String> warnings = new ArrayList<>(nodes.status().warnings());
     Futures.await(sinkWarnings).ifPresent(warnings::addAll);
     Futures.await(sourceWarnings).ifPresent(warnings::addAll);
-    Optional<BackupLag> backup =
-        Futures.await(backupReply)
-            .map(entry ->
-                BackupLag.of(
-                    entry.decodeValue(BackupState.class), context.getTimeSource().getWallNanos()));
-    backup.flatMap(BackupLag::findWarning).ifPresent(warnings::add);
+    List<BackupLag> backups =
+        BackupLag.listLags(
+            Futures.await(backupReply).orElse(List.of()), context.getTimeSource().getWallNanos());
+    backups.forEach(lag -> lag.findWarning().ifPresent(warnings::add));
+    Optional<BackupLag> backup = backups.stream().findFirst();
     if (live.isPresent()) {
       warnings.addAll(live.get().listWarnings());
     } else if (nodes.completeStatistics() != null) {

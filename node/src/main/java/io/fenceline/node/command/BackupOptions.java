@@ -1,5 +1,6 @@
 package io.fenceline.node.command;
 
+import io.fenceline.node.config.BucketClaim;
 import io.fenceline.coordinator.backup.BackupBucket;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupRepository;
@@ -36,6 +37,23 @@ final class BackupOptions {
           "Sets AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for that bucket. Default: the environment.")
   private @Nullable Path credentialsFile;
 
+  /** Returns the name under which the cluster's status reports the backup. */
+  String formatDestination() throws IOException {
+    if (!location.contains("://")) {
+      return formatLocalPath(Path.of(location));
+    }
+    String url = "s3://" + TierSettings.createDefault(location).getPath();
+    return endpoint == null ? url : url + "@" + endpoint;
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  private static String formatLocalPath(Path path) throws IOException {
+    return BucketClaim.readHostName() + ":" + path.toAbsolutePath().normalize();
+  }
+
   /** A bucket keeps its temporary files in {@code directory}. */
   BackupRepository openRepository(ClusterDirectory directory) throws IOException {
     if (!location.contains("://")) {
@@ -45,7 +63,8 @@ final class BackupOptions {
             "The --backup options apply to s3://BUCKET/PREFIX, but %s is a directory"
                 .formatted(location));
       }
-      return new BackupDirectory(Path.of(location));
+      return new BackupDirectory(
+          Path.of(location), ContentHash.of(formatLocalPath(directory.path())).toString());
     }
     TierSettings settings =
         TierSettings.createDefault(location)

@@ -1,5 +1,8 @@
 package io.fenceline.node.command;
 
+import io.fenceline.coordinator.backup.BackupRegistry;
+import java.io.PrintWriter;
+import picocli.CommandLine.ParameterException;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.backup.BackupRepository;
 import io.fenceline.coordinator.backup.BackupSummary;
@@ -38,28 +41,54 @@ public final class ClusterBackupCommand implements Callable<Integer> {
           "Then keep the backup within seconds of the cluster, until this command is ended.")
   private boolean follows;
 
+  @Option(
+      names = "--forget",
+      description =
+          "Copy nothing, and end the warning of a continuous backup. BACKUP is its name in that warning.")
+  private boolean forgets;
+
   @Override
   public Integer call() throws IOException {
-    try (NodeContext context = OperatorContext.open(directoryOption.getDirectory());
-        BackupRepository backup = backupOptions.openRepository(directoryOption.getDirectory())) {
-      var follower = new ContinuousBackup(context, backup);
-      if (!follows || verifiesAll || !follower.canResume()) {
-        BackupSummary summary = new BackupWriter(context, backup).writeBackup(verifiesAll);
-        command
-            .commandLine()
-            .getErr()
-            .printf(
-                "%s holds everything acknowledged before %s (%d blobs, %d bytes).%n",
-                backup,
-                Times.format(summary.startTime()),
-                summary.blobCount(),
-                summary.blobByteCount());
-      }
-      if (follows) {
-        command.commandLine().getErr().flush();
-        follower.followCluster();
+    if (forgets && (follows || verifiesAll)) {
+      throw new ParameterException(
+          command.commandLine(), "--forget excludes --follow and --verify");
+    }
+    try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
+      if (forgets) {
+        new BackupRegistry(context).forgetFollower(backupOptions.getLocation());
+      } else {
+        writeBackup(context);
       }
     }
     return 0;
+  }
+
+  private void writeBackup(NodeContext context) throws IOException {
+    try (BackupRepository backup = backupOptions.openRepository(directoryOption.getDirectory())) {
+      String destination = backupOptions.formatDestination();
+      var follower = new ContinuousBackup(context, backup, destination);
+      if (!follows || verifiesAll || !follower.canResume()) {
+        printSummary(
+            backup,
+            new BackupWriter(context, backup, destination).writeBackup(verifiesAll, follows));
+      }
+      if (follows) {
+        follower.followCluster();
+      }
+    }
+  }
+
+  private void printSummary(BackupRepository backup, BackupSummary summary) {
+    PrintWriter output = command.commandLine().getErr();
+    output.printf(
+        "%s holds everything acknowledged before %s (%d blobs, %d bytes)%s.%n",
+        backup,
+        Times.format(summary.startTime()),
+        summary.blobCount(),
+        summary.blobByteCount(),
+        summary.lostBlobCount() == 0
+            ? ""
+            : ", except %d blobs that the cluster has lost".formatted(summary.lostBlobCount()));
+    output.flush();
   }
 }

@@ -123,6 +123,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
         new BackupRestorer(
             backup, directory.readConfig(), coordinators.getFirst().getDataDirectory());
     if (!restorer.isMetadataRestored()) {
+      restorer.checkNoOtherRestore();
       if (cluster.listNodes().stream().anyMatch(node -> Files.exists(node.getDataDirectory()))) {
         throw new FencelineException(
             ErrorCode.ALREADY_EXISTS,

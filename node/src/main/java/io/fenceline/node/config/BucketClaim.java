@@ -37,9 +37,13 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
     REPLACED
   }
 
-  /** Reads the host's name without a DNS lookup. It is empty except on Linux. */
   public static BucketClaim createForLocalHost(String bucketPath) throws IOException {
-    return new BucketClaim(bucketPath, readText(HOST_NAME_FILE).strip(), MachineIds.readLocalId());
+    return new BucketClaim(bucketPath, readHostName(), MachineIds.readLocalId());
+  }
+
+  /** Reads the host's name without a DNS lookup. It is empty except on Linux. */
+  public static String readHostName() throws IOException {
+    return readText(HOST_NAME_FILE).strip();
   }
 
   /**

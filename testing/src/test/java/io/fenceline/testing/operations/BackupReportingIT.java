@@ -1,0 +1,148 @@
+package io.fenceline.testing.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.coordinator.backup.BackupDirectory;
+import io.fenceline.coordinator.backup.BackupWriter;
+import io.fenceline.coordinator.backup.ContinuousBackup;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.transport.Address;
+import io.fenceline.transport.RpcServer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cluster and the command tell what each backup lacks. */
+@Timeout(400)
+class BackupReportingIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @Test
+  void deadFollowerAgesDespiteItsFastClockAndOtherBackups(@TempDir Path directory)
+      throws Exception {
+    Path remotePath = directory.resolve("remote");
+    var remote = new BackupDirectory(remotePath);
+    try (TestCluster cluster = createCluster().withoutFaults().start();
+        NodeContext context = openContextWithFastClock(cluster)) {
+      long fullTime = new BackupWriter(context, remote).writeBackup().startTime();
+      Thread follower =
+          Thread.ofPlatform()
+              .start(
+                  new FutureTask<>(() -> {
+                    new ContinuousBackup(context, remote).followCluster();
+                    return true;
+                  }));
+      try {
+        await().atMost(TIMEOUT).until(() -> remote.readSummary().startTime() > fullTime);
+      } finally {
+        follower.interrupt();
+        follower.join();
+      }
+      await().atMost(TIMEOUT).until(() -> readAgeSeconds(cluster) >= 5);
+
+      runBackup(cluster, directory.resolve("local")).requireOutput();
+
+      assertThat(await().atMost(TIMEOUT).until(() -> readAgeSeconds(cluster), age -> age >= 0))
+          .isGreaterThanOrEqualTo(5);
+      assertThat(runBackup(cluster, "unknown", "--forget").stderr())
+          .contains("only those to [%s]".formatted(remotePath));
+      runBackup(cluster, remotePath, "--forget").requireOutput();
+      assertThat(runBackup(cluster, "unknown", "--forget").stderr()).contains("only those to []");
+
+      new BackupWriter(context, remote).writeBackup(false, /* isContinuous= */ true);
+      assertThat(runBackup(cluster, "unknown", "--forget").stderr())
+          .contains("only those to [%s]".formatted(remotePath));
+      new BackupWriter(context, remote).writeBackup();
+      assertThat(runBackup(cluster, "unknown", "--forget").stderr()).contains("only those to []");
+    }
+  }
+
+  @Test
+  void backupCopiesAllButLostBlobsAndKeepsOneThatPrecedesThem(@TempDir Path directory) {
+    Path older = directory.resolve("older");
+    Path newer = directory.resolve("newer");
+    String expected;
+    try (TestCluster cluster = createCluster().start()) {
+      runBackup(cluster, older).requireOutput();
+      importRow(cluster, "lost", 1);
+      cluster.wipeNode(cluster.getNode("store-1"));
+      cluster.startNode(cluster.getNode("store-1"));
+      importRow(cluster, "intact", 2);
+      cluster.runCli("snapshot", "seal").requireOutput();
+      expected = cluster.runCli("dataset", "export", "intact").requireOutput();
+
+      CliResult first = runBackup(cluster, newer);
+      CliResult second = runBackup(cluster, newer);
+
+      assertThat(first.exitCode()).isNotZero();
+      assertThat(first.stderr()).contains("has been written, but lacks 1 blobs");
+      assertThat(second.exitCode()).isZero();
+      assertThat(second.stderr()).contains("except 1 blobs that the cluster has lost");
+      assertThat(runBackup(cluster, older).stderr()).contains("so it is kept");
+    }
+
+    try (TestCluster restored = createCluster().create()) {
+      assertThat(
+              restored
+                  .runCli("cluster", "restore", newer, "--dir", restored.getDirectory().path())
+                  .stderr())
+          .contains("all but 1 of the blobs");
+      assertThat(restored.runCli("dataset", "export", "intact").requireOutput())
+          .isEqualTo(expected);
+    }
+  }
+
+  private static void importRow(TestCluster cluster, String dataset, int value) {
+    String rows = "symbol,event_time,x\nA,2024-01-02T00:00Z,%d\n".formatted(value);
+    cluster
+        .runCli("import", dataset, cluster.writeFile("rows.csv", rows), "--known-delay=0s")
+        .requireOutput();
+  }
+
+  /** Returns -1 if the catalog has not answered the gateway in time. */
+  private static long readAgeSeconds(TestCluster cluster) {
+    Long ageSeconds = cluster.getClient().getClusterStatus().backupAgeSeconds();
+    return ageSeconds == null ? -1 : ageSeconds;
+  }
+
+  private static CliResult runBackup(TestCluster cluster, Object... arguments) {
+    return cluster.runCli(
+        Stream.concat(
+                Stream.of("cluster", "backup", "--dir", cluster.getDirectory().path()),
+                Stream.of(arguments))
+            .toArray());
+  }
+
+  private static NodeContext openContextWithFastClock(TestCluster cluster) {
+    NodeContext context = cluster.getContext();
+    return new NodeContext(
+        context.getConfig(),
+        context.getNodeInfo(),
+        context.getCredentials(),
+        RpcServer.start(new Address("127.0.0.1", 0), context.getCredentials()),
+        new TimeSource() {
+          @Override
+          public long getWallNanos() {
+            return TimeSource.SYSTEM.getWallNanos() + Times.HOUR;
+          }
+
+          @Override
+          public long getMonotonicNanos() {
+            return System.nanoTime();
+          }
+        });
+  }
+
+  private static TestCluster.Builder createCluster() {
+    return TestCluster.builder().coordinators(1).stores(1).gateShards(1).workers(0);
+  }
+}
