@@ -1,12 +1,12 @@
 package io.fenceline.raft;
 
-import io.fenceline.raft.state.HistoryPosition;
 import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.raft.state.LogCutoffs;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;

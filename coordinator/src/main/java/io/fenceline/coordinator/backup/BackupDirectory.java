@@ -1,8 +1,6 @@
 package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.PeriodicTask;
-import java.util.List;
-import java.util.UUID;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
@@ -20,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,8 @@ public final class BackupDirectory extends BackupRepository {
               "reader-marker",
               ReaderMarker.RENEWAL_INTERVAL,
               () -> readers.renewMarker(readerId, startTime));
-      return source.new DirectoryBackup(() -> {
+      return source
+      .new DirectoryBackup(() -> {
         try (lock) {
           renewals.close();
           if (!isUnfinished.getAsBoolean()) {

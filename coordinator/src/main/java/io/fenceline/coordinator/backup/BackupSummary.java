@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.raft.state.HistoryPosition;
-import java.util.List;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.raft.state.HistoryPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

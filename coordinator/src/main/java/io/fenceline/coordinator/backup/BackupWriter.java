@@ -1,33 +1,29 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.protocol.catalog.ReadRequestFence;
-import io.fenceline.core.BlobRef;
-import io.fenceline.raft.state.HistoryPosition;
-import io.fenceline.raft.ContainsPosition;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Objects;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.blob.BlobClient;
-import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.core.Codec;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.Directories;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.protocol.admin.BackupState;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.ReadRequestFence;
+import io.fenceline.raft.ContainsPosition;
 import io.fenceline.raft.GetLogCutoffs;
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.raft.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -174,7 +170,8 @@ public final class BackupWriter {
    */
   BackupSummary createSummary(
       BackupBlobs stored, GroupHistory history, List<HistoryPosition> positions) {
-    if (!containsPositions(positions) || (earlierBackup != null && !containsPositionsOf(earlierBackup))) {
+    if (!containsPositions(positions)
+        || (earlierBackup != null && !containsPositionsOf(earlierBackup))) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
           "The cluster has lost writes while it was copied, so %s keeps its earlier backup"
@@ -286,8 +283,8 @@ public final class BackupWriter {
    * The first attempt can take hours, so it skips the blobs that are retired meanwhile. A later one
    * takes a newer checkpoint, copies only what is new, and has the stores keep that.
    */
-  private HistoryPosition copyGroup(GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored)
-      throws IOException {
+  private HistoryPosition copyGroup(
+      GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored) throws IOException {
     Path checkpoint = backup.getCheckpoint(startTime, groupId);
     Path previousAttempt = checkpoint.resolveSibling("previous-" + groupId);
     Path sharedCheckpoint = earlierCheckpoint;
@@ -300,14 +297,13 @@ public final class BackupWriter {
         isDownloading = true;
         download.downloadFiles(checkpoint, sharedCheckpoint);
         isDownloading = false;
-        HistoryPosition position = CheckpointBlobs.processBlobs(
-            checkpoint,
-            backup.getWorkDirectory(),
-            context,
-            groupId,
-            page ->
-                skippedCount.addAndGet(
-                    createCopier(stored).copyBlobs(page).size()));
+        HistoryPosition position =
+            CheckpointBlobs.processBlobs(
+                checkpoint,
+                backup.getWorkDirectory(),
+                context,
+                groupId,
+                page -> skippedCount.addAndGet(createCopier(stored).copyBlobs(page).size()));
         if (skippedCount.get() == 0) {
           return position;
         }

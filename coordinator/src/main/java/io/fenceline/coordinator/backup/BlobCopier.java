@@ -1,10 +1,10 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.core.ErrorCode;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.FencingProtocol;
 import java.io.IOException;
@@ -23,8 +23,8 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, Los
   /**
    * Marks each of one group's blobs as used once, and fetches those that the backup lacks.
    *
-   * @return the blobs that it has skipped, because they are retired and deleted. A committed
-   *     blob that every store lacks is added to {@code lost} instead
+   * @return the blobs that it has skipped, because they are retired and deleted. A committed blob
+   *     that every store lacks is added to {@code lost} instead
    */
   List<BlobRef> copyBlobs(List<BlobRef> references) throws IOException {
     List<BlobRef> missing = references.stream().filter(blob -> !stored.markUsed(blob)).toList();

@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
@@ -8,6 +7,7 @@ import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Directories;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RocksKeyValueStore;
 import java.io.IOException;

@@ -1,12 +1,11 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.core.BlobRef;
-import io.fenceline.coordinator.lease.BlobLedger;
-import java.util.stream.Collectors;
-import io.fenceline.core.BlobId;
 import io.fenceline.coordinator.catalog.CatalogMachine;
+import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Directories;
 import io.fenceline.core.GroupId;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A backup as one commit has left it. Not thread-safe. */
 public abstract class CompleteBackup implements Closeable {

@@ -1,8 +1,6 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.coordinator.gate.GateMachine;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
@@ -10,9 +8,9 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
-import io.fenceline.protocol.admin.BackupState;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.raft.state.HistoryPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

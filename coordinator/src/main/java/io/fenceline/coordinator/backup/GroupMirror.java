@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.core.BlobRef;
@@ -11,6 +10,7 @@ import io.fenceline.protocol.admin.AdminProtocol;
 import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.raft.GroupDefinition;
 import io.fenceline.raft.state.EntryCodec;
+import io.fenceline.raft.state.HistoryPosition;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.raft.state.StateMachine;

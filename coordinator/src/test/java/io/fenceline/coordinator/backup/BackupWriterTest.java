@@ -2,8 +2,6 @@ package io.fenceline.coordinator.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.protocol.catalog.ReadRequestFence;
-import io.fenceline.protocol.cluster.RequestStamp;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -17,11 +15,13 @@ import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.protocol.catalog.ReadRequestFence;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.cluster.RequestStamp;
 import io.fenceline.raft.GetLogCutoffs;
 import io.fenceline.raft.state.LogCutoffs;
 import io.fenceline.transport.Address;
@@ -87,7 +87,8 @@ class BackupWriterTest {
     var backupHistory = new GroupHistory(List.of(), List.of(1L), List.of());
     Files.createFile(backup.getLockFile());
     Files.writeString(
-        backup.getSummaryFile(), Codec.toJson(new BackupSummary(1, 5, 1, 0, 0, backupHistory, null, 0)));
+        backup.getSummaryFile(),
+        Codec.toJson(new BackupSummary(1, 5, 1, 0, 0, backupHistory, null, 0)));
     try (NodeContext context = openCoordinator(directory)) {
       RequestRouter router = context.getRouter();
       var history = new GroupHistory(List.of(20L), List.of(1L, 10L), List.of(10L));

@@ -1,12 +1,12 @@
 package io.fenceline.node.command;
 
-import io.fenceline.node.config.BucketClaim;
 import io.fenceline.coordinator.backup.BackupBucket;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupRepository;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.node.config.BucketClaim;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.store.tier.TierSettings;

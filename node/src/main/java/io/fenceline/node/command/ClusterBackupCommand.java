@@ -1,20 +1,20 @@
 package io.fenceline.node.command;
 
-import io.fenceline.coordinator.backup.BackupRegistry;
-import java.io.PrintWriter;
-import picocli.CommandLine.ParameterException;
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.coordinator.backup.BackupRegistry;
 import io.fenceline.coordinator.backup.BackupRepository;
 import io.fenceline.coordinator.backup.BackupSummary;
 import io.fenceline.coordinator.backup.BackupWriter;
 import io.fenceline.coordinator.backup.ContinuousBackup;
 import io.fenceline.core.Times;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code fenceline cluster backup}. */

@@ -1,8 +1,8 @@
 package io.fenceline.raft.state;
 
-import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

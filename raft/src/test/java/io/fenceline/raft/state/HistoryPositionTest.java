@@ -64,10 +64,8 @@ class HistoryPositionTest {
 
   private static Replica<String, ListMachine> applyLog(List<LoggedCommand<String>> log) {
     var replica = new Replica<>(new InMemoryKeyValueStore(), ListMachine::new, new ManualClock());
-    log.forEach(
-        command ->
-            replica.applyEntry(
-                LoggedCommand.decode(ByteBuffer.wrap(command.encode()), String.class)));
+    log.forEach(command ->
+        replica.applyEntry(LoggedCommand.decode(ByteBuffer.wrap(command.encode()), String.class)));
     return replica;
   }
 

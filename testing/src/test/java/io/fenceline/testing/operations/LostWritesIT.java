@@ -91,9 +91,7 @@ class LostWritesIT {
       cluster.restartNode(survivor);
       survivor.kill();
       Instant lossTime = Instant.now();
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> client.readHashes(runId).tailMap(lossTime).size() >= 3);
+      await().atMost(TIMEOUT).until(() -> client.readHashes(runId).tailMap(lossTime).size() >= 3);
       cluster.getNode("coordinator-1").kill();
       cluster.getNode("coordinator-2").kill();
       cluster.getLauncher().startNodes(List.of(survivor));

@@ -172,9 +172,13 @@ public final class LiveInputs implements AutoCloseable {
    * @param isShared otherwise it gets aggregators of its own
    * @param readsLookback whether its lookback comes from the partitions too
    * @param manifests those of its inputs
+   * @throws io.fenceline.core.FencelineException {@code DATASET_NOT_LIVE} for a replaced
+   *     generation. After a forced recovery, its mirrors and hosts can have steps beyond its
+   *     frontier
    */
   public synchronized StepSubscription subscribe(
       TaskContext task, boolean isShared, boolean readsLookback, List<Manifest> manifests) {
+    manifests.forEach(manifest -> ChainTail.checkLive(manifest.dataset()));
     Plan plan = task.getPlan();
     FlowDescriptor flow = task.getRun().flow();
     ContentHash feedId = FeedIds.computeFeedId(plan, isShared);

@@ -1,11 +1,11 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.protocol.lease.Lease;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.lease.Lease;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -2,23 +2,23 @@ package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.protocol.lease.Lease;
-import io.fenceline.core.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.lease.Lease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyStreamsTest {
   private static final RunId RUN_ID =
