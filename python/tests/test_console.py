@@ -320,6 +320,32 @@ def test_counts_an_old_revision_and_delays_below_a_millisecond(browser, open_pag
     wait_for_text(browser, ".content", "Only records with events after 2022-01-01 are counted")
 
 
+@pytest.mark.filterwarnings("ignore:.*as stated")
+def test_shows_late_deliveries_by_their_arrival(browser, open_page, client):
+    def import_version(event_day, known_day, price):
+        times = [[datetime(2024, 1, day, tzinfo=UTC)] for day in (event_day, known_day)]
+        client.import_frame("arrivals", create_versions(*times, record_id=0, price=price))
+
+    import_version(1, 1, 10.0)
+    import_version(2, 2, 20.0)
+    client.seal_snapshot("arrivals")
+    client.open_dataset("arrivals")
+    import_version(2, 10, 20.5)
+    import_version(1, 3, 10.5)
+    import_version(2, 9, 20.2)
+    import_version(4, 4, 40.0)
+    open_page("datasets/arrivals")
+
+    enter_text(browser, "key", "A")
+
+    wait_for_text(browser, "[aria-label='Late first arrivals']", "1 of 3 records")
+    revisions = [text.split(": ") for text in get_texts(browser, "svg [data-state=revision]")]
+    assert [values for _, values in revisions] == ["price=10.5", "price=20.5"]
+    assert not any(time.startswith("2024-01") for time, _ in revisions)
+    [vintage] = get_texts(browser, "svg [data-state=vintage]")
+    assert vintage.endswith("price=20.2 (older vintage)")
+
+
 def test_shows_live_lag_and_a_rejected_zombie(cluster, browser, open_page, client):
     with client.open_producer("quotes", "test", repeats="records") as producer:
         producer.append_frame({"symbol": ["A"], "event_time": [datetime.now(UTC)], "bid": [1.0]})

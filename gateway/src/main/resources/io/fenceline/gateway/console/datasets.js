@@ -17,7 +17,12 @@ import { createPanel } from "./panel.js";
 import { drawTimeline } from "./timeline.js";
 
 const DEFAULT_SCAN_ROW_COUNT = 50_000_000;
-const LEGEND = { original: "first version", revision: "revision", deletion: "cancellation" };
+const LEGEND = {
+  original: "first version",
+  revision: "revision",
+  deletion: "cancellation",
+  vintage: "older vintage",
+};
 
 export function createDatasetListPage() {
   return createPanel("Datasets", [], async () => {
@@ -48,7 +53,7 @@ export async function createDatasetPage(name) {
   let history = {};
   async function render({ key, from, to }) {
     // This fails once a grant is revoked, which removes the versions.
-    await fetchJson(["datasets", name]);
+    const { columns } = await fetchJson(["datasets", name]);
     keys ??= await fetchRecentKeys(dataset);
     suggestKeys(keys);
     key ??= keys[0];
@@ -58,9 +63,10 @@ export async function createDatasetPage(name) {
     const cacheKey = JSON.stringify(query);
     if (history.cacheKey !== cacheKey) {
       const versions = streamRows(["datasets", name, "history"], query, keepExactIntegers);
-      history = { cacheKey, summary: await summarizeHistory(versions) };
+      const columnNames = columns.map((column) => column.name);
+      history = { cacheKey, columnNames, summary: await summarizeHistory(versions, columnNames) };
     }
-    return [describeRange(query), ...describeHistory(dataset, history.summary)];
+    return [describeRange(query), ...describeHistory(history.columnNames, history.summary)];
   }
   return createPanel(`Revisions in ${name}`, controls, render);
 }
@@ -89,11 +95,12 @@ function describeRange({ from, to }) {
   );
 }
 
-function describeHistory(dataset, { recordCount, revised, delayed }) {
-  const formatValues = (version) =>
-    version.deleted
+function describeHistory(columnNames, { recordCount, revised, delayed }) {
+  const formatValues = ({ row, isOlderVintage }) =>
+    (row.deleted
       ? "cancelled"
-      : formatPairs(Object.fromEntries(dataset.columns.map(({ name }) => [name, version[name]])));
+      : formatPairs(Object.fromEntries(columnNames.map((name) => [name, row[name]])))) +
+    (isOlderVintage ? " (older vintage)" : "");
   const formatShare = ({ count }) => `${formatCount(count)} of ${formatCount(recordCount)} records`;
   const lanes = revised.records.map((record) => createLane(record, formatValues));
   const firstVersions = delayed.records.map(([version]) => version);
@@ -107,7 +114,7 @@ function describeHistory(dataset, { recordCount, revised, delayed }) {
     ]),
     createSubsection("Late first arrivals", [
       createNote(
-        `${formatShare(delayed)} were first known after their event time. The ${firstVersions.length} with the longest delays are shown.`,
+        `${formatShare(delayed)} first became visible after their event time. The ${firstVersions.length} with the longest delays are shown.`,
       ),
       createVersionTable(firstVersions, formatValues),
     ]),
@@ -120,10 +127,14 @@ function createSubsection(title, children) {
 
 function createVersionTable(versions, formatValues) {
   if (!versions.length) return null;
+  const hasLateVersions = versions.some(({ row, visibleTime }) => visibleTime !== row.known_time);
   return createTable(versions, {
-    "Event time": (version) => createElement("time", {}, version.event_time),
-    "Record id": (version) => version.record_id,
-    "Known time": (version) => createElement("time", {}, version.known_time),
+    "Event time": ({ row }) => createElement("time", {}, row.event_time),
+    "Record id": ({ row }) => row.record_id,
+    "Known time": ({ row }) => createElement("time", {}, row.known_time),
+    ...(hasLateVersions && {
+      "Visible time": ({ visibleTime }) => createElement("time", {}, visibleTime),
+    }),
     Delay: (version) => formatDuration(getDelayMillis(version)),
     Values: formatValues,
   });
@@ -131,9 +142,14 @@ function createVersionTable(versions, formatValues) {
 
 function createLane(versions, formatValues) {
   const marks = versions.map((version, index) => ({
-    start: getElapsedMillis(versions[0].known_time, version.known_time),
-    state: version.deleted ? "deletion" : index ? "revision" : "original",
-    title: `${version.known_time}: ${formatValues(version)}`,
+    start: getElapsedMillis(versions[0].visibleTime, version.visibleTime),
+    state: getVersionState(version, index),
+    title: `${version.visibleTime}: ${formatValues(version)}`,
   }));
-  return { label: formatTime(versions[0].event_time), marks };
+  return { label: formatTime(versions[0].row.event_time), marks };
+}
+
+function getVersionState({ row, isOlderVintage }, index) {
+  if (isOlderVintage) return "vintage";
+  return row.deleted ? "deletion" : index ? "revision" : "original";
 }

@@ -11,23 +11,47 @@ function parseNanos(time) {
 
 export const getElapsedMillis = (start, end) => Number(parseNanos(end) - parseNanos(start)) / 1e6;
 
-export const getDelayMillis = (version) => getElapsedMillis(version.event_time, version.known_time);
+export const getDelayMillis = ({ row, visibleTime }) => getElapsedMillis(row.event_time, visibleTime);
 
 /**
- * Reads `versions`, which are sorted by event time, record id and known time. A record is the array
- * of its versions. Ranks the revised ones by their last known time, and the delayed ones by delay.
+ * Reads `rows`, which are sorted by event time, record id and visible time. A record is the array of
+ * its versions in the order of their arrival. Ranks the revised records by the arrival of their
+ * current version, and the delayed ones by the delay of their first.
  */
-export async function summarizeHistory(versions) {
+export async function summarizeHistory(rows, columnNames) {
+  const timeName = columnNames.includes("visible_time") ? "__visible_time__" : "visible_time";
   const revised = new Ranking();
   const delayed = new Ranking();
   let recordCount = 0;
-  for await (const record of groupVersions(versions)) {
+  for await (const recordRows of groupVersions(rows)) {
     recordCount++;
-    if (record.length > 1) revised.addRecord(record, parseNanos(record.at(-1).known_time));
+    const record = recordRows.map((row) => ({ row, visibleTime: row[timeName] ?? row.known_time }));
+    if (record.length > 1) {
+      const current = orderVersions(record);
+      revised.addRecord(record, parseNanos(current.visibleTime));
+    }
     const delayMillis = getDelayMillis(record[0]);
     if (delayMillis > 0) delayed.addRecord(record, delayMillis);
   }
   return { recordCount, revised, delayed };
+}
+
+/**
+ * Sorts the versions that arrived together by known time, and sets `isOlderVintage` on each that
+ * arrived after one with a greater known time. Returns the current version.
+ */
+function orderVersions(record) {
+  record.sort(
+    (left, right) =>
+      getElapsedMillis(right.visibleTime, left.visibleTime) ||
+      getElapsedMillis(right.row.known_time, left.row.known_time),
+  );
+  let [current] = record;
+  for (const version of record) {
+    version.isOlderVintage = getElapsedMillis(current.row.known_time, version.row.known_time) < 0;
+    if (!version.isOlderVintage) current = version;
+  }
+  return current;
 }
 
 async function* groupVersions(versions) {
