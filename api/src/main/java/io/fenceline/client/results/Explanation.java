@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param usesOtherKeys whether the flow also reads other keys' records, which are not listed
  * @param groupKeys after the statement {@code key}, the keys of the row's group, of which the first
  *     10 have {@code inputs}. Null if the window is too large for a gateway
+ * @param isSilenceUnknown whether {@code silentProducers} can be incomplete, because a stream read
+ *     the window's input more than a second after its as-of time
  */
 public record Explanation(
     Instant windowEnd,
@@ -36,7 +38,7 @@ public record Explanation(
     List<String> silentProducers,
     boolean usesOtherKeys,
     List<InputUsage> inputs,
-    @Nullable List<String> groupKeys) {
+    @Nullable List<String> groupKeys, boolean isSilenceUnknown) {
 
   /**
    * The key's records in one input with event times in (from, to], the window's lookback. The lists

@@ -115,8 +115,16 @@ public final class ExplainCommand extends ResultCommand {
         .addRow("worker", explanation.workerId())
         .addRow("fence token", explanation.fenceToken())
         .addRow("committed", explanation.commitTime())
-        .addRow("silent producers", explanation.silentProducers())
+        .addRow("silent producers", formatSilentProducers(explanation))
         .toString();
+  }
+
+  private static Object formatSilentProducers(Explanation explanation) {
+    List<String> ids = explanation.silentProducers();
+    if (!explanation.isSilenceUnknown()) {
+      return ids;
+    }
+    return ids.isEmpty() ? "unknown" : String.join(", ", ids) + ", and possibly others";
   }
 
   private static String formatVersions(

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.RunApi;
@@ -133,6 +134,7 @@ final class ValueExplainer {
       }
     }
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
+    List<String> silentProducers = provenance.inputs().silentProducers();
     return new Explanation(
         request.windowEnd(),
         Times.toInstant(source.schedule().getAsOfTime(window)),
@@ -147,7 +149,7 @@ final class ValueExplainer {
         provenance.workerId().name(),
         provenance.fenceToken(),
         Times.toInstant(provenance.commitTime()),
-        provenance.inputs().silentProducers(),
+        silentProducers.stream().filter(id -> !id.equals(InputState.UNKNOWN_PRODUCERS)).toList(),
         plan.getNodes().stream()
             .anyMatch(node ->
                 node instanceof Node.CrossSection
@@ -157,7 +159,7 @@ final class ValueExplainer {
                     || (node instanceof Node.AtKey atKey
                         && !atKey.key().equals(Upstream.WINDOW_KEY))),
         inputs,
-        groupKeys);
+        groupKeys, silentProducers.contains(InputState.UNKNOWN_PRODUCERS));
   }
 
   /** Returns null if the flow has no groups, or if a gateway cannot evaluate its window. */

@@ -401,6 +401,32 @@ class LivePipelineIT {
   }
 
   @Test
+  void pastWindowsDoNotNameTheProducersThatAreSilentNow() {
+    sendPrice("asks", 1);
+    Instant start = Instant.now();
+    client
+        .getConnection()
+        .call(
+            FeedApi.OPEN,
+            FeedApi.OpenProducerRequest.of("asks", "idle", "s")
+                .withRepeats(ImportApi.Repeats.RECORDS));
+    Instant openTime = Instant.now();
+    waitUntil(() -> client.getDataset("asks").frontier().isAfter(openTime.plusSeconds(6)));
+    Instant windowEnd = start.truncatedTo(ChronoUnit.SECONDS).plusSeconds(3);
+
+    Run run = pipelines.startStream("input asks\nbar 1s\noutput x = sum(asks.price)", start);
+    waitUntil(() -> {
+      Instant end = client.getRun(run.runId()).checkNotFailed().publishedThrough();
+      return end != null && end.isAfter(windowEnd);
+    });
+
+    var request = new ResultApi.ExplainRequest(run.runId(), windowEnd, "A", null, null);
+    var explanation = client.getConnection().call(ResultApi.EXPLAIN_VALUE, request);
+    assertThat(explanation.silentProducers()).isEmpty();
+    assertThat(explanation.isSilenceUnknown()).isTrue();
+  }
+
+  @Test
   void readerNamesTheSilentProducersOfItsInputFlow() {
     sendPrice("bids", 1);
     client

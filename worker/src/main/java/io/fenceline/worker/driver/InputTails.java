@@ -1,5 +1,6 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.worker.live.InputObservation;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -237,7 +238,7 @@ final class InputTails implements StepInputs {
 
     @Override
     public List<String> listSilentProducers(long asOfTime) {
-      return manifest == null ? List.of() : manifest.silentProducerIds();
+      return manifest == null ? List.of() : InputObservation.of(List.of(manifest)).getStateAt(asOfTime).silentProducers();
     }
 
     @Override

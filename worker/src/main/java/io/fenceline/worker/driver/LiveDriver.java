@@ -1,5 +1,6 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.worker.live.InputObservation;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -10,7 +11,6 @@ import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.catalog.Manifest;
-import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.live.LiveInputs;
@@ -108,8 +108,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       checkCalendar(task);
       List<Manifest> manifests = liveInputs.getManifests(plan, getScheduledWindow(task), maxAge);
       // The producers that are silent now say nothing about the past.
-      output.setLiveInputs(
-          new InputState(LiveInputs.describeInputs(manifests).snapshotId(), List.of()));
+      output.setLiveInputs(LiveInputs.describeInputs(manifests).withUnknownSilence());
       long nextWindow = output.getNextWindow();
       long lastWindow =
           Math.min(
@@ -248,10 +247,12 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     task.setAwaitedWindow(window);
     subscription.awaitTime(schedule.getAsOfTime(window));
     List<Manifest> manifests = liveInputs.getManifests(plan, window, Duration.ZERO);
-    output.setLiveInputs(LiveInputs.describeInputs(manifests));
+    var observation = InputObservation.of(manifests);
     if (window > output.getNextWindow()) {
+      output.setLiveInputs(observation.getStateAt(schedule.getAsOfTime(output.getNextWindow())));
       computeWindowsThrough(task, window - 1, supply);
     }
+    output.setLiveInputs(observation.getStateAt(schedule.getAsOfTime(window)));
     StepEvaluator evaluator;
     try (BarLoader.LoadedBars history = loadLookback(task, window, supply)) {
       long windowBar = schedule.getLastBarOfWindow(window);

@@ -165,7 +165,7 @@ final class PastStepFold {
             heap.getMaxWorkByteCount() / RANGE_CELL_BYTE_COUNT / members.size());
     Map<Series, Member> membersBySeries = new HashMap<>();
     members.forEach(member -> membersBySeries.put(member.hosted.series, member));
-    InputState state = LiveInputs.describeInputs(loaded.manifests());
+    var observation = InputObservation.of(loaded.manifests());
     long foldStartNanos = System.nanoTime();
     try (var allocator = host.services.memory().openAllocator();
         var rangeHeap = heap.openWorkHolder();
@@ -180,6 +180,7 @@ final class PastStepFold {
           rangeCellCount,
           (each, update) -> {
             Member member = requireNonNull(membersBySeries.get(each));
+            InputState state = observation.getStateAt(each.getAsOfTime(update.getStep()));
             checkReserved(member.hosted.tryAddPastStep(update, member.demand.keys(), state, heap));
           });
     } catch (RuntimeException e) {

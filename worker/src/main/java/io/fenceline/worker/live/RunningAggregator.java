@@ -230,7 +230,7 @@ final class RunningAggregator {
   /** Publishes step by step, and does its maintenance when the next one is furthest away. */
   private void advanceAggregator() {
     long frontier = LiveInputs.findFrontier(lastAdvances.values());
-    InputState inputs = LiveInputs.describeInputs(lastAdvances.values());
+    var observation = InputObservation.of(lastAdvances.values());
     do {
       long asOfTime = findNextAsOfTime(aggregator.getTime());
 
@@ -246,7 +246,7 @@ final class RunningAggregator {
         aggregator.advanceTo(frontier);
       }
 
-      listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), inputs);
+      listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), observation.getStateAt(asOfTime));
       updates.clear();
       if (keys.getSlotCount() > reservedSlotCount) {
         reserveSlots(keys.getSlotCount(), /* isNewWork= */ false);
