@@ -32,6 +32,4 @@ Unreleased code let a feed without flags look for a matching specification. It w
 
 ## What is left
 
-- A specification of 0.6.0 has no layout, and trusts its next file. Until then, a comma-delimited file under `--decimal-comma --thousands-separator .` needs a quoted decimal comma as evidence.
-- A source that adds `record_id` and `deleted` as its fourth and fifth columns is taken for an export.
-- A Kafka source copies a specification's flags, and does not check its records against a stored `--encoding`.
+- A specification of 0.6.0 has no layout, and [trusts its next file](bugs/bug-upgraded-specification-trusts-next-header.md). Until then, a comma-delimited file under `--decimal-comma --thousands-separator .` needs a quoted decimal comma as evidence.

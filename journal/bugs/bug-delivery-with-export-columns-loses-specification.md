@@ -1,8 +1,8 @@
-# A delivery that gains an export's columns loses its specification
-
-Open.
+# A delivery that gained an export's columns lost its specification
 
 - **Found by:** a developer, a model, while fixing a related bug.
-- **Symptom:** A source with `symbol,event_time,known_time` adds `record_id,deleted` after them. Its file is read as an export, so a stored `--null-value` or `--event-time-shift` is dropped. `--spec NAME` reads it correctly.
-- **Why it is open:** Such a file has the same columns as an export that a data frame has saved again. Refusing both would end the promise that an export imports without flags.
-- **Test:** `known-bugs/delivery-with-export-columns-loses-specification/repro.py`.
+- **Symptom:** A source with `symbol,event_time,known_time` added `record_id,deleted` after them. Its stored `--null-value` or `--event-time-shift` was dropped.
+- **Cause:** Any file with those five columns was read as an export.
+- **Fix:** The columns cannot tell the two apart, but the rows can: an export repeats stored rows. If a specification can read the file and would change its rows, the file is still read as an export, but is refused if that would store a row. Applying the specification instead was rejected, because a `--null-value` that was added later would erase exported values.
+- **Test:** `SourceSpecIT.asksWhetherAFileWithNewRowsIsAnExportIfTheSourceCanHaveGainedItsColumns`.
+- **Cost:** An edited export of such a dataset needs `--key symbol`.

@@ -215,6 +215,26 @@ def test_applies_a_null_marker_to_one_typed_column(client, dataset, values, mark
     assert columns["x"] == [None, columns["y"][1]]
 
 
+def write_arrow(table, file):
+    with pa.ipc.new_file(file, table.schema) as writer:
+        writer.write_table(table)
+
+
+@pytest.mark.parametrize("write_table", [pq.write_table, write_arrow])
+def test_applies_a_null_marker_above_the_int64_range(client, tmp_path, write_table):
+    dataset = f"unsigned_{write_table.__name__}"
+    event_times = [datetime(2024, 1, 2, 10, tzinfo=UTC)] * 3
+    values = pa.array([2**64 - 1, None, LARGE_ID], pa.uint64())
+    file = tmp_path / "rows"
+    write_table(pa.table({"symbol": list("ABC"), "event_time": event_times, "x": values}), file)
+
+    with pytest.raises(fenceline.FencelineError, match=f"pass --null-value {2**64 - 1}"):
+        client.import_files(dataset, file, known_delay="0s", null_values=[str(2**64 - 2)])
+    client.import_files(dataset, file, known_delay="0s", null_values=[str(2**64 - 1)])
+
+    assert export_columns(client, dataset, "x") == {"x": [None, None, LARGE_ID]}
+
+
 def test_reads_a_late_delivery_as_it_arrived_and_as_stated(client):
     import_row(client, "late_rows", 2, x=[1.0])
     client.seal_snapshot("late_rows")

@@ -19,7 +19,10 @@ import java.util.stream.Stream;
  * has them in its schema, so only the checks of later revisions read them.
  */
 public final class SourceMetadata {
-  /** The value columns that the row's source had. Null if it had all those of the batch. */
+  /**
+   * The value columns that the row's source had. Null if it had all those of the batch. One more
+   * name records the length of the row's {@code --period}.
+   */
   public static final Schema.Column COLUMN_NAMES =
       new Schema.Column(NativeBatch.SOURCE_COLUMNS, ColumnType.STRING);
 
@@ -69,7 +72,14 @@ public final class SourceMetadata {
     return Set.copyOf(Arrays.asList(Codec.fromJson(json, String[].class)));
   }
 
-  /** Tells whether the source of a row lacks a value column of {@code batch}. */
+  /** Returns {@code cell} with one more name. */
+  public static String appendName(String cell, String name) {
+    List<String> names =
+        Stream.concat(decodeNames(cell).stream().sorted(), Stream.of(name)).toList();
+    return isRelative(cell) ? encodeRelativeNames(names) : encodeNames(names);
+  }
+
+  /** Tells whether the source of a row can lack a value column of {@code batch}. */
   public static boolean hasPartialRows(RecordBatch batch) {
     return batch.hasValues(COLUMN_NAMES);
   }

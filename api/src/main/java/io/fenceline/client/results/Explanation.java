@@ -38,7 +38,8 @@ public record Explanation(
     List<String> silentProducers,
     boolean usesOtherKeys,
     List<InputUsage> inputs,
-    @Nullable List<String> groupKeys, boolean isSilenceUnknown) {
+    @Nullable List<String> groupKeys,
+    boolean isSilenceUnknown) {
 
   /**
    * The key's records in one input with event times in (from, to], the window's lookback. The lists

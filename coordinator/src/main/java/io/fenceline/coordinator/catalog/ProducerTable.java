@@ -16,6 +16,7 @@ import io.fenceline.protocol.catalog.CatalogCommand.CloseProducer;
 import io.fenceline.protocol.catalog.CatalogCommand.OpenProducer;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.raft.state.Key;
@@ -265,13 +266,26 @@ final class ProducerTable {
         checked.omitsColumns()
             || checked.columnCount() != dataset.content().schema().columns().size();
     boolean mayMissRecords = checked.lacksRecordIds() && repeatRules.hasRecordIds(dataset);
-    if ((mayEraseValues || mayMissRecords)
-        && recentBatches.mayHaveRecord(dataset, checked, statistics, !mayEraseValues)) {
+    if (mayBeUndone(checked, dataset, time)
+        || ((mayEraseValues || mayMissRecords)
+            && recentBatches.mayHaveRecord(dataset, checked, statistics, !mayEraseValues))) {
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT,
           "Dataset '%s' has rows beyond rowCount=%d that the batch may revise"
               .formatted(dataset.name(), checked.rowCount()));
     }
+  }
+
+  /**
+   * An imported revision that is known after the batch can have kept the values that it changes.
+   */
+  private boolean mayBeUndone(CheckedRows checked, Dataset dataset, LogTime time) {
+    return time.policy().isAtLeast(FeatureLevel.RELEASE_0_7)
+        && dataset.content().statistics().maxKnownTime() > datasets.getTime()
+        && records
+                .find(CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(dataset.datasetId()), Long.class)
+                .orElse(0L)
+            > checked.rowCount();
   }
 
   private AppendResult getFirstResult(AppendBatch batch) {

@@ -1,6 +1,5 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.protocol.gate.InputState;
 import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.RunApi;
@@ -29,6 +28,7 @@ import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunId;
@@ -159,7 +159,8 @@ final class ValueExplainer {
                     || (node instanceof Node.AtKey atKey
                         && !atKey.key().equals(Upstream.WINDOW_KEY))),
         inputs,
-        groupKeys, silentProducers.contains(InputState.UNKNOWN_PRODUCERS));
+        groupKeys,
+        silentProducers.contains(InputState.UNKNOWN_PRODUCERS));
   }
 
   /** Returns null if the flow has no groups, or if a gateway cannot evaluate its window. */

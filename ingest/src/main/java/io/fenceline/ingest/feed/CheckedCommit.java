@@ -19,9 +19,15 @@ import java.util.stream.IntStream;
  * rows that other writers append meanwhile. Thread-safe.
  *
  * @param hasResolvedIds whether the batch came without record ids, and got those of stored records
+ * @param acceptsOmissions whether the sender has said that an omitted column is a null
  */
-public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset, boolean hasResolvedIds) {
+public record CheckedCommit(
+    RevisionChecks checks, DatasetInfo dataset, boolean hasResolvedIds, boolean acceptsOmissions) {
   private static final int MAX_COMMIT_COUNT = 50;
+
+  public CheckedCommit(RevisionChecks checks, DatasetInfo dataset, boolean hasResolvedIds) {
+    this(checks, dataset, hasResolvedIds, false);
+  }
 
   AppendResult commitBatch(
       IngestContext context,
@@ -35,13 +41,19 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset, boolean 
     BatchHashes hashes = BatchHashes.of(batch);
     for (int commitCount = 0; commitCount < MAX_COMMIT_COUNT; commitCount++) {
       long rowCount = checked.statistics().rowCount();
-      boolean omitsColumns =
-          IntStream.range(0, batch.rowCount())
-              .anyMatch(new OmittedColumnCheck(batch, checked.schema())::isPartialRow);
+      boolean dependsOnVersions =
+          PeriodCheck.isNeeded(batch)
+              || (!acceptsOmissions
+                  && IntStream.range(0, batch.rowCount())
+                      .anyMatch(new OmittedColumnCheck(batch, checked.schema())::isPartialRow));
       try {
         return commit.apply(
             new CheckedRows(
-                rowCount, checked.schema().columns().size(), omitsColumns, lacksRecordIds, hashes));
+                rowCount,
+                checked.schema().columns().size(),
+                dependsOnVersions,
+                lacksRecordIds,
+                hashes));
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
             || context
@@ -56,7 +68,8 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset, boolean 
           throw e;
         }
       }
-      Optional<String> error = checks.findLaterError(checked, rowCount, producerId, sentBatch);
+      Optional<String> error =
+          checks.findLaterError(checked, rowCount, producerId, batch, sentBatch, acceptsOmissions);
       if (error.isPresent()) {
         throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
       }

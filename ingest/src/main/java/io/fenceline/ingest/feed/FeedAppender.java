@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedAppender {
   /**
    * {@code readSchema} is the dataset's schema that decided the names and types of the columns.
-   * {@code checkedCommit} is null if an omitted column is a null.
+   * {@code checkedCommit} is null if the batch was compared with no dataset.
    */
   public record DecodedBatch(
       RecordBatch batch,

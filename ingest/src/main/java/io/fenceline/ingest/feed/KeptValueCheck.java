@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class KeptValueCheck {
   private static final int MAX_CACHED_COLUMN_COUNT = 50_000;
 
-  private record RecordKey(String key, long eventTime, long recordId) {}
-
   /** A version's row in {@code rows}, and the columns of {@code schema} that its source omitted. */
   private record Revision(RecordBatch rows, int row, Schema schema, BitSet omittedColumns) {}
 
@@ -58,7 +56,8 @@ final class KeptValueCheck {
   Optional<String> findError(DatasetInfo dataset, RecordBatch batch) {
     LongRange times = LongRange.of(batch.eventTimes(), 0, batch.rowCount());
     Map<RecordKey, Integer> lastRows = new HashMap<>();
-    IntStream.range(0, batch.rowCount()).forEach(row -> lastRows.put(createKey(batch, row), row));
+    IntStream.range(0, batch.rowCount())
+        .forEach(row -> lastRows.put(RecordKey.of(batch, row), row));
     Map<RecordKey, Revision> nextRevisions = new HashMap<>();
     SegmentFilter filter = SegmentFilter.ofKnownTimesAfter(dataset.frontier());
     context.catalog().getManifest(dataset.datasetId(), filter).segments().stream()
@@ -91,10 +90,10 @@ final class KeptValueCheck {
     IntFunction<BitSet> omissions = SourceMetadata.createOmissionReader(rows, schema);
     for (int row = 0; row < rows.rowCount(); row++) {
       if (rows.knownTimes()[row] > dataset.frontier()
-          && keys.contains(createKey(rows, row))
+          && keys.contains(RecordKey.of(rows, row))
           && !omissions.apply(row).isEmpty()) {
         nextRevisions.merge(
-            createKey(rows, row),
+            RecordKey.of(rows, row),
             new Revision(rows, row, schema, omissions.apply(row)),
             (left, right) -> getKnownTime(right) < getKnownTime(left) ? right : left);
       }
@@ -132,13 +131,5 @@ final class KeptValueCheck {
 
   private static long getKnownTime(Revision revision) {
     return revision.rows().knownTimes()[revision.row()];
-  }
-
-  private static RecordKey createKey(RecordBatch rows, int row) {
-    long recordId = rows.recordIds()[row];
-    return new RecordKey(
-        rows.getKey(row),
-        rows.eventTimes()[row],
-        recordId == RecordBatch.NO_RECORD_ID ? 0 : recordId);
   }
 }

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * had a value. Not thread-safe.
  */
 final class OmittedColumnCheck {
-  private record RecordKey(String key, long eventTime, long recordId) {}
-
   private final RecordBatch batch;
 
   /** The batch's value columns, followed by the dataset's others. */
@@ -52,7 +50,7 @@ final class OmittedColumnCheck {
     int columnCount = SourceMetadata.getValueSchema(batch.schema()).columns().size();
     Map<RecordKey, BitSet> valuedColumnsByRecord = new HashMap<>();
     for (int row = 0; row < batch.rowCount(); row++) {
-      var record = new RecordKey(batch.getKey(row), batch.eventTimes()[row], getRecordId(row));
+      var record = RecordKey.of(batch, row);
       BitSet valuedColumns = valuedColumnsByRecord.computeIfAbsent(record, _ -> new BitSet());
       if (isPartialRow(row) && valuedColumns.intersects(omissions.apply(row))) {
         valuedColumns.and(omissions.apply(row));

@@ -69,24 +69,47 @@ public final class RevisionChecks {
     return findError(dataset, 0, producerId, batch, acceptsOmissions, true)
         .or(() -> findAmbiguousIndex(dataset, batch))
         .or(() -> findLegacyId(dataset, producerId, batch))
-        .or(() -> findKeptValue(dataset, producerId, batch));
+        .or(() -> findKeptValue(dataset, producerId, batch))
+        .or(() -> findOtherPeriod(dataset, 0, producerId, batch));
   }
 
   private Optional<String> findKeptValue(
       DatasetInfo dataset, String producerId, RecordBatch batch) {
-    return KeptValueCheck.isNeeded(dataset, batch)
-            && (batch.recordIds()[0] != RecordBatch.NO_RECORD_ID
-                || context.findRepeats(dataset.name(), producerId) == Repeats.REVISIONS)
+    return KeptValueCheck.isNeeded(dataset, batch) && canRevise(dataset, producerId, batch)
         ? keptValues.findError(dataset, batch)
         : Optional.empty();
   }
 
+  private Optional<String> findOtherPeriod(
+      DatasetInfo dataset, long fromOrdinal, String producerId, RecordBatch batch) {
+    if (!PeriodCheck.isNeeded(batch) || !canRevise(dataset, producerId, batch)) {
+      return Optional.empty();
+    }
+    var check = new PeriodCheck(batch);
+    return listSegments(dataset, fromOrdinal, batch).stream()
+        .flatMap(segment -> check.findError(context.loadSegment(segment).readBatch()).stream())
+        .findFirst();
+  }
+
+  private boolean canRevise(DatasetInfo dataset, String producerId, RecordBatch batch) {
+    return batch.recordIds()[0] != RecordBatch.NO_RECORD_ID
+        || context.findRepeats(dataset.name(), producerId) == Repeats.REVISIONS;
+  }
+
   /**
    * Checks an encoded batch again, against the segments that end at or after {@code fromOrdinal}.
+   * {@code sentBatch} is {@code batch} without the ids that the first check has set.
    */
   Optional<String> findLaterError(
-      DatasetInfo dataset, long fromOrdinal, String producerId, RecordBatch batch) {
-    return findError(dataset, fromOrdinal, producerId, batch, false, false);
+      DatasetInfo dataset,
+      long fromOrdinal,
+      String producerId,
+      RecordBatch batch,
+      RecordBatch sentBatch,
+      boolean acceptsOmissions) {
+    return findError(dataset, fromOrdinal, producerId, sentBatch, acceptsOmissions, false)
+        .or(() -> findKeptValue(dataset, producerId, batch))
+        .or(() -> findOtherPeriod(dataset, fromOrdinal, producerId, batch));
   }
 
   private Optional<String> findError(

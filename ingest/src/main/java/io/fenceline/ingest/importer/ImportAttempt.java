@@ -64,6 +64,7 @@ final class ImportAttempt {
   private final Optional<ZeroColumns> zeroColumns;
   private final Set<String> typeNotes;
   private final Set<String> notes = new LinkedHashSet<>();
+  private Optional<FencelineException> newRowError = Optional.empty();
 
   /**
    * Reads the dataset's state.
@@ -126,7 +127,7 @@ final class ImportAttempt {
       return specWriter.finishWithoutCommit(createResult(0, 0, Schema.of()), uploads);
     }
     try {
-      spec.checkFiles(files.getNewUploads());
+      newRowError = spec.checkFiles(files.getNewUploads());
       return spec.describeErrors(() -> {
         files.checkKeyPath();
         return importNewFiles(uploadSpace);
@@ -200,6 +201,7 @@ final class ImportAttempt {
                 times -> listStoredSegments(SegmentFilter.ofEventTimes(times)),
                 context::loadSegment,
                 legacyRows,
+                RepeatedCopies.open(context.catalog(), request.dataset()),
                 context.workspace()::createScratchSpace),
             isFed());
     Workspace workspace = context.workspace();
@@ -245,10 +247,14 @@ final class ImportAttempt {
       if (repeats.needsSecondPass()) {
         return false;
       }
+      if (repeats.hasNewRows() && newRowError.isPresent()) {
+        throw newRowError.get();
+      }
+      sources.checkLateRows();
+      repeats.getRepeatedCopies().storeVersions(context, request.dataset(), checkedRowCount);
       if (!repeats.hasNewRows()) {
         return true;
       }
-      sources.checkLateRows();
       authority.sizeCheck().accept(session.getStagedByteCount());
       if (repeats.hidesRowFrom(earlierRowCount)) {
         // Fails if the row can be a later request's correction. One stored after this is a

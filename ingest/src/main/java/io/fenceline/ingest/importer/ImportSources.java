@@ -118,7 +118,9 @@ final class ImportSources {
               .formatted(untypedNames));
     }
     batchSchema =
-        !untypedNames.isEmpty() || sources.stream().anyMatch(this::canOmitColumns)
+        !untypedNames.isEmpty()
+                || rules.options().period() != null
+                || sources.stream().anyMatch(this::canOmitColumns)
             ? SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES)
             : schema;
     if (hasRecordIds() && rules.isRepeatsStated() && rules.repeats() == Repeats.RECORDS) {

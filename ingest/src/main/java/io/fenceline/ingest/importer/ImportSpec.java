@@ -88,13 +88,18 @@ final class ImportSpec {
     return registry.listHistory().stream().anyMatch(spec -> spec.flags().hasKnownAt());
   }
 
-  /** Refuses the files unless each would be read by {@link #getRequest} on its own. */
-  void checkFiles(List<Upload> newUploads) {
+  /**
+   * Refuses the files unless each would be read by {@link #getRequest} on its own. Returns the
+   * error to throw if they have a new row.
+   */
+  Optional<FencelineException> checkFiles(List<Upload> newUploads) {
+    FencelineException newRowError = null;
     for (Upload upload : newUploads) {
-      if (selector == null || upload.equals(selectingUpload)) {
-        continue;
-      }
-      Reading other = selector.selectReading(upload.file());
+      Reading other =
+          selector == null || upload.equals(selectingUpload)
+              ? reading
+              : selector.selectReading(upload.file());
+      newRowError = newRowError == null ? other.newRowError() : newRowError;
       if (!other.flags().equals(reading.flags())) {
         throw new FencelineException(
             ErrorCode.INVALID_ARGUMENT,
@@ -102,6 +107,7 @@ final class ImportSpec {
                 .formatted(upload.file().name(), other.describe(), reading.describe()));
       }
     }
+    return Optional.ofNullable(newRowError);
   }
 
   /**

@@ -63,7 +63,8 @@ final class RepeatResolver {
             sources,
             schema,
             storedRecords.frontiers(),
-            storedRecords.legacyRows());
+            storedRecords.legacyRows(),
+            storedRecords.repeatedCopies());
     this.storedRecords = storedRecords;
   }
 
@@ -89,6 +90,10 @@ final class RepeatResolver {
   boolean hasCompleteRows() {
     return rules.sources().hasUniformColumns()
         && rules.schema().equals(rules.sources().getSchema());
+  }
+
+  RepeatedCopies getRepeatedCopies() {
+    return rules.repeatedCopies();
   }
 
   Set<String> getNotes() {

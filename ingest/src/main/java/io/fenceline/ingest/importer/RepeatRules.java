@@ -11,6 +11,7 @@ import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.importer.VersionMatcher.Match;
+import io.fenceline.ingest.mapping.PeriodLengths;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -34,7 +35,8 @@ record RepeatRules(
     ImportSources sources,
     Schema schema,
     ImportFrontiers frontiers,
-    LegacyRows legacyRows) {
+    LegacyRows legacyRows,
+    RepeatedCopies repeatedCopies) {
   private static final int FILLED_BYTE_COUNT = 64 << 20;
 
   /** A filled cell is held as a boxed value, and then in a batch. */
@@ -216,6 +218,9 @@ record RepeatRules(
         startFile(version);
       }
       if (matchEarlierVersion(version, outcomes)) {
+        if (statesCopiedValue(version)) {
+          repeatedCopies.addVersion(version);
+        }
         outcomes.skipRow(version);
         return false;
       }
@@ -229,6 +234,7 @@ record RepeatRules(
       if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
         version.batch().recordIds()[version.row()] = AssignedIds.requireReserved(nextRecordId);
       } else if (!versions.isEmpty()) {
+        checkPeriod(version, outcomes);
         checkRepeat(version, outcomes);
         RowVersion tied = lastByKnownTime.get(version.sourceKnownTime());
         if (tied != null && tied.isStored() && differsFromTie(version)) {
@@ -283,7 +289,7 @@ record RepeatRules(
                     + " with --repeats records --overlap keep. To keep all known times, import the files into a new dataset");
       }
       if (match == Match.NONE
-          || statesCopiedValue(version)
+          || (statesCopiedValue(version) && canStoreRepeat(version))
           || match == Match.EQUAL_EXCEPT_LEGACY_TIME
           || (match == Match.SURPLUS && (!policy.comparesRecordIds() || differsFromTie(version)))) {
         return false;
@@ -296,10 +302,15 @@ record RepeatRules(
           || last.getOrdinal() < fileStart;
     }
 
+    /** An export must add nothing, and sealed history cannot gain a version. */
+    private boolean canStoreRepeat(RowVersion version) {
+      return version.sourceKnownTime() > frontiers.statedFrontier()
+          && !sources.canBeExportRow(version.getOrdinal());
+    }
+
     /**
      * Tells whether the row is the first to state a value that the stored versions of its known
-     * time have only copied. Unless it is stored, a late older vintage would replace that value. An
-     * export repeats the copies, and no older vintage can precede a sealed version.
+     * time have only copied. A late older vintage must then not replace that value.
      */
     private boolean statesCopiedValue(RowVersion version) {
       long knownTime = version.sourceKnownTime();
@@ -307,9 +318,7 @@ record RepeatRules(
       if (!policy.acceptsRevisions()
           || last == null
           || last.omittedColumns().isEmpty()
-          || version.isDeleted()
-          || knownTime <= frontiers.statedFrontier()
-          || sources.canBeExportRow(version.getOrdinal())) {
+          || version.isDeleted()) {
         return false;
       }
       return last.omittedColumns().stream()
@@ -325,6 +334,17 @@ record RepeatRules(
     private boolean differsFromTie(RowVersion version) {
       RowVersion tied = lastByKnownTime.get(version.sourceKnownTime());
       return tied != null && !version.hasEqualContent(tied, getIgnoredColumns(version));
+    }
+
+    private void checkPeriod(RowVersion version, Outcomes outcomes) {
+      String period = PeriodLengths.findPeriodName(version.batch(), version.row());
+      if (period != null) {
+        versions.stream()
+            .filter(RowVersion::isStored)
+            .flatMap(each -> PeriodLengths.findConflict(period, each.batch(), each.row()).stream())
+            .findFirst()
+            .ifPresent(reason -> outcomes.refuseRow(version, () -> reason));
+      }
     }
 
     private void checkRepeat(RowVersion version, Outcomes outcomes) {

@@ -183,12 +183,23 @@ final class RevisionChain {
 
   /** Stores {@code stored} again, with the values that it has taken from {@code imported}. */
   private void restateVersion(RowVersion imported, RowVersion stored, List<Integer> columns) {
-    if (rules.request().missingColumns() == MissingColumns.KEEP) {
+    boolean keepsValues = rules.request().missingColumns() == MissingColumns.KEEP;
+    if (keepsValues && !rules.repeatedCopies().containsVersion(stored)) {
       restatedVersions.add(stored);
       return;
     }
     long storedTime = stored.sourceKnownTime();
     List<String> names = listNames(columns);
+    if (keepsValues) {
+      outcomes.refuseRow(
+          imported,
+          () ->
+              ("precedes the dataset's revision with known_time %s, which omitted the columns %s. A skipped row may have"
+                      + " stated their values since, unless it came from an export. Pass --missing-columns null to leave that"
+                      + " revision as it is, or add it to this import with the values that it should have, and pass --ties last")
+                  .formatted(Times.format(storedTime), names));
+      return;
+    }
     outcomes.refuseRow(
         imported,
         () ->

@@ -129,6 +129,11 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
         .anyMatch(name -> findValue(name) != null && !IDEMPOTENT_NAMES.contains(name));
   }
 
+  /** Tells whether a source's file can be valid without these flags, and then has other rows. */
+  boolean changesDeliveries() {
+    return changesExports() || convertsValues() || valuesByName.containsKey("skip_prefixes");
+  }
+
   /** Tells whether a flag, and not a column, gives the known times. */
   boolean hasKnownTimeRule() {
     return hasKnownAt()

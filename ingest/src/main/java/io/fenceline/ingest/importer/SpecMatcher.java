@@ -99,7 +99,12 @@ final class SpecMatcher {
   boolean overridesDefaultColumns() {
     ReadOptions options = getOptions(spec.flags());
     return (options.keyFromFilename() && !hadColumn(ReadOptions.KEY) && options.key().isEmpty())
-        || (overridesDefaultHeader() && !replacedDefaultHeader());
+        || skipsDefaultHeader();
+  }
+
+  /** Tells whether this specification would ignore a header that its source has never had. */
+  boolean skipsDefaultHeader() {
+    return overridesDefaultHeader() && !replacedDefaultHeader();
   }
 
   boolean overridesDefaultHeader() {

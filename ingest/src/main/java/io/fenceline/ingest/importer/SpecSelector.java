@@ -25,13 +25,20 @@ import org.jspecify.annotations.Nullable;
  * times. Thread-safe.
  *
  * <p>Invariant: a file is read by exactly one specification, or refused. Only an export and a file
- * of another source with the default columns are read by none.
+ * of another source with the default columns are read by none. An export adds no row if a
+ * specification can read it as other rows.
  */
 final class SpecSelector {
-  /** {@code flags} are those of {@code spec} that apply to the file. */
-  record Reading(@Nullable Spec spec, SpecFlags flags, boolean isExport) {
-    static final Reading WITHOUT_SPEC = new Reading(null, SpecFlags.NONE, false);
-    static final Reading EXPORT = new Reading(null, SpecFlags.NONE, true);
+  /**
+   * @param flags those of {@code spec} that apply to the file
+   * @param newRowError refuses the import if it would store a row
+   */
+  record Reading(
+      @Nullable Spec spec,
+      SpecFlags flags,
+      boolean isExport,
+      @Nullable FencelineException newRowError) {
+    static final Reading WITHOUT_SPEC = new Reading(null, SpecFlags.NONE, false, null);
 
     String describe() {
       return spec == null
@@ -151,7 +158,23 @@ final class SpecSelector {
     if (candidates.stream().anyMatch(match -> match.flags().changesExports())) {
       throw createAmbiguityError(file, "the columns of an export", candidates);
     }
-    return candidates.isEmpty() ? Reading.EXPORT : selectMatch(file, candidates);
+    if (!candidates.isEmpty()) {
+      return selectMatch(file, candidates);
+    }
+    // A delivery can have gained these columns. Only an export repeats the stored rows.
+    List<Match> converting =
+        matches.entrySet().stream()
+            .filter(each -> !each.getKey().skipsDefaultHeader())
+            .map(Map.Entry::getValue)
+            .filter(match -> match.flags().changesDeliveries())
+            .toList();
+    return new Reading(
+        null,
+        SpecFlags.NONE,
+        true,
+        converting.isEmpty()
+            ? null
+            : createAmbiguityError(file, "the columns of an export", converting));
   }
 
   /**
@@ -172,7 +195,7 @@ final class SpecSelector {
           "%s has the columns of each of the specifications %s of dataset '%s'. Choose one with --spec NAME, or describe the file with its own flags"
               .formatted(file.name(), listNames(candidates), request.dataset()));
     }
-    return new Reading(candidates.getFirst().spec(), candidates.getFirst().flags(), false);
+    return new Reading(candidates.getFirst().spec(), candidates.getFirst().flags(), false, null);
   }
 
   private FencelineException createAmbiguityError(

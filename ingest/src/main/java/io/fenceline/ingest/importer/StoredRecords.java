@@ -23,6 +23,7 @@ record StoredRecords(
     Function<LongRange, List<SegmentRef>> lister,
     SegmentLoader loader,
     LegacyRows legacyRows,
+    RepeatedCopies repeatedCopies,
     Supplier<ScratchSpace> createScratchSpace) {
 
   /** Tells whether a revert has freed ordinals of {@code legacyRows} for the import's rows. */
@@ -39,6 +40,13 @@ record StoredRecords(
   StoredRecords selectRange(LongRange range) {
     List<SegmentRef> segments = lister.apply(range);
     return new StoredRecords(
-        schema, frontiers, rowCount, _ -> segments, loader, legacyRows, createScratchSpace);
+        schema,
+        frontiers,
+        rowCount,
+        _ -> segments,
+        loader,
+        legacyRows,
+        repeatedCopies,
+        createScratchSpace);
   }
 }

@@ -5,6 +5,7 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Records;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
@@ -59,7 +60,8 @@ final class KafkaRecordDecoder {
       List<String> notes) {}
 
   KafkaRecordDecoder(KafkaSource source) {
-    options = ReadOptions.orDefault(source.options());
+    // A record's JSON is UTF-8, whatever the files of the source's specification are.
+    options = Records.replaceComponent(ReadOptions.orDefault(source.options()), "encoding", null);
     valueReader = new KafkaValueReader(source);
     optionalFields = new OptionalFields(options);
   }

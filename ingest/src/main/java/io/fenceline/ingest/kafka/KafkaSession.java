@@ -228,7 +228,7 @@ final class KafkaSession {
           new FeedAppender.DecodedBatch(
               decoded.get().batch(),
               dataset.schema(),
-              source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset, false),
+              new CheckedCommit(revisionChecks, dataset, false, source.absentAsNull()),
               keys),
           next.withFields(decoded.get().presentNames(), decoded.get().pathsByAlias())
               .withNotes(decoded.get().notes()));

@@ -2,7 +2,7 @@ package io.fenceline.ingest.mapping;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.record.RecordBatch;
 import io.fenceline.ingest.table.SourceChunk;
 import java.util.Arrays;
 import java.util.List;
@@ -63,12 +63,13 @@ public final class FileTimes {
     return new ChunkTimes(eventTimes, knownTimes);
   }
 
-  /** Compares the periods of a converted chunk with the others of their {@code keys}. */
-  void checkPeriods(SourceChunk chunk, ValueColumn keys) {
-    if (rules.getOptions().period() != null) {
-      ColumnCells periods = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
-      rules.getPeriodLengths().addRows(keys, periods, rules.getEventConverter());
+  /** Returns the {@code batch} of {@code chunk} with its {@link PeriodLengths}, if it has any. */
+  RecordBatch addPeriodLengths(SourceChunk chunk, RecordBatch batch) {
+    if (rules.getOptions().period() == null) {
+      return batch;
     }
+    ColumnCells periods = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
+    return rules.getPeriodLengths().addRows(batch, periods, rules.getEventConverter());
   }
 
   /** An export joins the rows of all imports, so its times in 1970 have been accepted before. */

@@ -4,7 +4,6 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.ColumnNames;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -36,10 +35,7 @@ final class NullMarkers {
     options.nullValues().stream()
         .filter(CODE.asMatchPredicate().negate())
         .forEach(stringValues::add);
-    List<String> names = List.copyOf(options.columnNullValues().keySet());
-    for (int index : ColumnNames.findMatches(names, columnName)) {
-      stringValues.addAll(options.columnNullValues().getOrDefault(names.get(index), List.of()));
-    }
+    stringValues.addAll(ColumnNames.listColumnNullValues(options, columnName));
     statedValues = new HashSet<>(stringValues);
     statedValues.addAll(options.nullValues());
   }

@@ -116,24 +116,25 @@ public final class RecordConverter {
     ValueColumn keys = convertKeys(chunk);
     FileTimes.ChunkTimes chunkTimes = times.convertChunk(chunk, firstOrdinal);
     SourceChunk dataRows = chunk.withoutFooterRemedy();
-    times.checkPeriods(dataRows, keys);
     long[] recordIds = convertRecordIds(dataRows);
     times.restoreStoredTimes(
         chunkTimes,
         rowCount,
         row -> String.valueOf(keys.getValue(row)),
         mapping.recordIdIndex() < 0 ? null : recordIds);
-    return new RecordBatch(
-        schema,
-        rowCount,
-        keys.dictionary(),
-        keys.narrowCodes(),
-        chunkTimes.eventTimes(),
-        recordIds,
-        chunkTimes.knownTimes(),
-        listOrdinals(firstOrdinal, rowCount),
-        convertDeleted(dataRows),
-        convertColumns(dataRows));
+    var batch =
+        new RecordBatch(
+            schema,
+            rowCount,
+            keys.dictionary(),
+            keys.narrowCodes(),
+            chunkTimes.eventTimes(),
+            recordIds,
+            chunkTimes.knownTimes(),
+            listOrdinals(firstOrdinal, rowCount),
+            convertDeleted(dataRows),
+            convertColumns(dataRows));
+    return times.addPeriodLengths(dataRows, batch);
   }
 
   private List<ValueColumn> convertColumns(SourceChunk chunk) {

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Times;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
@@ -64,12 +65,15 @@ record ArrowColumn(
         new CellEncoder(vector.getName(), rowCount, nulls, locator));
   }
 
-  SourceColumn decodeColumn(SourceFile file) {
+  SourceColumn decodeColumn(SourceFile file, ReadOptions options) {
     ArrowType type = values.getField().getType();
     return switch (type) {
-      case ArrowType.Int integer ->
-          encoder.encodeIntegers(
-              collectValues(((BaseIntVector) values)::getValueAsLong), !integer.getIsSigned());
+      case ArrowType.Int integer -> {
+        long[] integers = collectValues(((BaseIntVector) values)::getValueAsLong);
+        yield integer.getIsSigned()
+            ? encoder.encodeIntegers(integers)
+            : encoder.encodeUnsignedIntegers(integers, options);
+      }
       case ArrowType.FloatingPoint _ ->
           SourceColumn.Typed.ofFloats(
               collectValues(index ->

@@ -3,6 +3,7 @@ package io.fenceline.ingest.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -25,22 +26,25 @@ final class ArrowIpcReader implements FormatReader {
   static final Pattern STREAM_START = Pattern.compile("(?s)\\xFF{4}|.{3}\\x00\\x10\\x00{3}");
 
   private final SourceFile file;
+  private final ReadOptions options;
   private final ArrowAllocator allocator;
   private final ArrowReader reader;
   private final VectorSchemaRoot batch;
   private int batchOffset;
   private long nextRowIndex;
 
-  private ArrowIpcReader(SourceFile file, ArrowAllocator allocator, ArrowReader reader)
+  private ArrowIpcReader(
+      SourceFile file, ReadOptions options, ArrowAllocator allocator, ArrowReader reader)
       throws IOException {
     this.file = file;
+    this.options = options;
     this.allocator = allocator;
     this.reader = reader;
     batch = reader.getVectorSchemaRoot();
     FrameMetadata.checkIndex(file, batch.getSchema().getCustomMetadata(), getColumnNames());
   }
 
-  static ArrowIpcReader open(SourceFile file) throws IOException {
+  static ArrowIpcReader open(SourceFile file, ReadOptions options) throws IOException {
     boolean isFileFormat;
     try (InputStream input = file.openStream()) {
       isFileFormat = new String(input.readNBytes(FILE_MAGIC.length()), UTF_8).equals(FILE_MAGIC);
@@ -51,7 +55,7 @@ final class ArrowIpcReader implements FormatReader {
             ? BoundedArrowReaders.openFile(file.content().openChannel(), allocator)
             : BoundedArrowReaders.openStream(file.openStream(), allocator);
     try {
-      return new ArrowIpcReader(file, allocator, reader);
+      return new ArrowIpcReader(file, options, allocator, reader);
     } catch (IOException | RuntimeException e) {
       try (allocator;
           reader) {
@@ -84,7 +88,9 @@ final class ArrowIpcReader implements FormatReader {
     for (int index : columnIndexes) {
       FieldVector vector = batch.getVector(index);
       columns.put(
-          index, ArrowColumn.of(vector, reader, batchOffset, rowCount, locator).decodeColumn(file));
+          index,
+          ArrowColumn.of(vector, reader, batchOffset, rowCount, locator)
+              .decodeColumn(file, options));
     }
     batchOffset += rowCount;
     nextRowIndex += rowCount;

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
@@ -10,6 +11,9 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -78,12 +82,30 @@ record CellEncoder(
         new ValueColumn(ColumnType.STRING, codes, nulls, dictionary.toArray()));
   }
 
-  SourceColumn encodeIntegers(long[] values, boolean isUnsigned) {
-    if (isUnsigned) {
-      checkNonNegative(
-          values, value -> "'%s' exceeds the int64 range".formatted(Long.toUnsignedString(value)));
-    }
+  SourceColumn encodeIntegers(long[] values) {
     return SourceColumn.Typed.of(ColumnType.INT64, values, nulls);
+  }
+
+  /** A value above the int64 range must be a null value of {@code options}. */
+  SourceColumn encodeUnsignedIntegers(long[] values, ReadOptions options) {
+    if (Arrays.stream(values).allMatch(value -> value >= 0)) {
+      return encodeIntegers(values);
+    }
+    Set<String> markers = new HashSet<>(options.nullValues());
+    markers.addAll(ColumnNames.listColumnNullValues(options, columnName));
+    boolean[] allNulls =
+        findNulls(
+            rowCount,
+            row ->
+                !hasValue(row)
+                    || (values[row] < 0 && markers.contains(Long.toUnsignedString(values[row]))));
+    var encoder = new CellEncoder(columnName, rowCount, allNulls, locator);
+    encoder.checkNonNegative(
+        values,
+        value ->
+            "'%1$s' exceeds the int64 range. If it marks a missing value, pass --null-value %1$s"
+                .formatted(Long.toUnsignedString(value)));
+    return encoder.encodeIntegers(values);
   }
 
   /** Builds a string column; {@code internCell} adds a row's bytes to {@code dictionary}. */

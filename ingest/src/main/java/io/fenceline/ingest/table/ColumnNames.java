@@ -71,6 +71,15 @@ public final class ColumnNames {
         : exactMatches;
   }
 
+  /** Returns the values that {@code --column-null-value} gives for {@code columnName}. */
+  public static List<String> listColumnNullValues(ReadOptions options, String columnName) {
+    List<String> names = List.copyOf(options.columnNullValues().keySet());
+    return findMatches(names, columnName).stream()
+        .flatMap(
+            index -> options.columnNullValues().getOrDefault(names.get(index), List.of()).stream())
+        .toList();
+  }
+
   private static List<Integer> findIndexes(List<String> names, Predicate<String> isMatch) {
     return IntStream.range(0, names.size())
         .filter(index -> isMatch.test(names.get(index)))

@@ -251,7 +251,7 @@ final class MessageReader implements FormatReader {
             _ -> file.name());
     return switch (type) {
       case INTEGER ->
-          encoder.encodeIntegers(encoder.collectValues(row -> cells.get(row).longValue()), false);
+          encoder.encodeIntegers(encoder.collectValues(row -> cells.get(row).longValue()));
       case FLOAT -> encoder.encodeFloats(Float.SIZE, row -> cells.get(row).doubleValue());
       case DOUBLE -> encoder.encodeFloats(Double.SIZE, row -> cells.get(row).doubleValue());
       case DECIMAL -> encoder.encodeDecimals(0, row -> cells.get(row).decimalValue());

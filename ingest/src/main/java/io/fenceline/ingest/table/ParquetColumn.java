@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.schema.ColumnSchema;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -27,8 +28,11 @@ final class ParquetColumn {
   private final long[] words;
   private final byte[][] binaries;
   private final CellEncoder encoder;
+  private final ReadOptions options;
 
-  private ParquetColumn(ColumnSchema schema, ParquetValues values, IntFunction<String> locator) {
+  private ParquetColumn(
+      ColumnSchema schema, ParquetValues values, IntFunction<String> locator, ReadOptions options) {
+    this.options = options;
     this.schema = schema;
     words = values.words();
     binaries = values.binaries();
@@ -53,9 +57,9 @@ final class ParquetColumn {
   }
 
   static SourceColumn decodeRange(
-      ColumnSchema schema, ParquetRange range, IntFunction<String> locator) {
+      ColumnSchema schema, ParquetRange range, IntFunction<String> locator, ReadOptions options) {
     try {
-      return new ParquetColumn(schema, range.readValues(), locator).decodeColumn();
+      return new ParquetColumn(schema, range.readValues(), locator, options).decodeColumn();
     } catch (FencelineException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
@@ -97,7 +101,10 @@ final class ParquetColumn {
       case LogicalType.TimeType type ->
           encoder.encodeTimesOfDay(row -> values[row], ChronoUnit.valueOf(type.unit().name()));
       case LogicalType.NullType _ -> SourceColumn.Text.ofNulls(values.length);
-      case null, default -> encoder.encodeIntegers(values, isUnsigned());
+      case null, default ->
+          isUnsigned()
+              ? encoder.encodeUnsignedIntegers(values, options)
+              : encoder.encodeIntegers(values);
     };
   }
 

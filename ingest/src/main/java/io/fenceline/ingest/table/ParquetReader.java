@@ -6,6 +6,7 @@ import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
+import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ParquetReader implements FormatReader {
   private static final int MAX_GROUP_COUNT = 1000;
 
   private final SourceFile file;
+  private final ReadOptions options;
   private final long maxRetainedByteCount;
   private final List<RowGroup> rowGroups;
   private final long fileRowCount;
@@ -43,16 +45,18 @@ final class ParquetReader implements FormatReader {
   private final Map<Integer, ParquetPageCursor> cursors = new HashMap<>();
   private long nextRowIndex;
 
-  ParquetReader(SourceFile file) throws IOException {
-    this(file, MAX_RETAINED_BYTE_COUNT);
+  ParquetReader(SourceFile file, ReadOptions options) throws IOException {
+    this(file, options, MAX_RETAINED_BYTE_COUNT);
   }
 
   /**
    * {@code maxRetainedByteCount} bounds the decoded values that all columns keep for later chunks.
    */
-  ParquetReader(SourceFile file, long maxRetainedByteCount) throws IOException {
+  ParquetReader(SourceFile file, ReadOptions options, long maxRetainedByteCount)
+      throws IOException {
     this.maxRetainedByteCount = maxRetainedByteCount;
     this.file = file;
+    this.options = options;
     FileMetaData footer = ParquetFooter.readFooter(file);
     arrowSchema = footer.keyValueMetadata().get("ARROW:schema");
     rowGroups = footer.rowGroups();
@@ -112,7 +116,7 @@ final class ParquetReader implements FormatReader {
         rowCount,
         index ->
             ParquetColumn.decodeRange(
-                schema.getColumn(index), requireNonNull(ranges.get(index)), locator),
+                schema.getColumn(index), requireNonNull(ranges.get(index)), locator, options),
         locator);
   }
 

@@ -59,8 +59,8 @@ public final class TableReader implements AutoCloseable {
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
             case JSONL -> new JsonLinesReader(file, options);
-            case PARQUET -> new ParquetReader(file);
-            case ARROW -> ArrowIpcReader.open(file);
+            case PARQUET -> new ParquetReader(file, options);
+            case ARROW -> ArrowIpcReader.open(file, options);
             case NATIVE -> new NativeBatchReader(file);
           };
       return new TableReader(

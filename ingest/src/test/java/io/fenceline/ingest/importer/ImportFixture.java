@@ -61,6 +61,7 @@ final class ImportFixture {
   private long rowCount;
   private long stamp = StatedTimes.NO_STAMP;
   private LegacyRows legacyRows = LegacyRows.NONE;
+  private RepeatedCopies.Entry repeatedCopies = RepeatedCopies.Entry.EMPTY;
   private boolean isBackfill;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
@@ -191,6 +192,7 @@ final class ImportFixture {
                 .toList(),
         segment -> loadSegment(segment.toCompleteView()),
         legacyRows,
+        new RepeatedCopies(() -> repeatedCopies),
         this::createScratchSpace);
   }
 
@@ -243,6 +245,7 @@ final class ImportFixture {
       }
     }
     sources.checkLateRows();
+    repeatedCopies = resolver.getRepeatedCopies().extendEntry(repeatedCopies, rowCount);
     for (EncodedSegment segment : staged) {
       RecordBatch batch =
           storeSegment(

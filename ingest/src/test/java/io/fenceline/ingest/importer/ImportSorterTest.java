@@ -60,7 +60,14 @@ class ImportSorterTest {
             ImportRequest.of("d"),
             sources,
             new StoredRecords(
-                Schema.of(), ImportFrontiers.NONE, 0, _ -> List.of(), null, LegacyRows.NONE, null),
+                Schema.of(),
+                ImportFrontiers.NONE,
+                0,
+                _ -> List.of(),
+                null,
+                LegacyRows.NONE,
+                null,
+                null),
             false);
     var rowCount = new AtomicLong();
     sorter.writeSegments(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -522,6 +523,21 @@ class MisreadTest {
     assertThatThrownBy(() -> fixture.importText(format.formatted("A")))
         .hasMessageContaining("is a quarter, but key 'A' also has a month");
     assertThat(fixture.importText(format.formatted("B"))).hasSize(2);
+  }
+
+  @Test
+  void refusesAPeriodThatWouldReviseAStoredOneOfAnotherLength() {
+    var fixture =
+        new ImportFixture("'period': 'end', 'timezone': 'UTC'").withRepeats(Repeats.REVISIONS);
+    String header = "symbol,event_time,known_time,x\n";
+    fixture.importText(header + "A,2024-03,2024-04-15,12\nB,2024-Q1,2024-04-15,30");
+    fixture.mergeSegments();
+
+    assertThatThrownBy(() -> fixture.importText(header + "A,2024-Q1,2024-05-15,33"))
+        .hasMessageContaining("is a quarter, but would revise a month");
+    assertThat(fixture.importText(header + "A,2024-03,2024-05-15,13\nB,2024-Q1,2024-05-15,31"))
+        .hasSize(2);
+    assertThat(fixture.importText(header + "A,2024-Q2,2024-07-15,40")).hasSize(1);
   }
 
   @Test

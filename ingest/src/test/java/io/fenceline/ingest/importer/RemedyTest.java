@@ -66,6 +66,7 @@ class RemedyTest {
       H/A,1704189600,1704189600000000000,1                || time_unit=s        || known_time_unit=ns
       H/A,2023Q4,K,1                                      || timezone=UTC       || period=end
       H/A,2023-12,K,M/A,2023Q4,K,Q                        || timezone=UTC period=end repeats=revisions || key=["symbol","x"]
+      H/A,2023-12,E,M > H/A,2023Q4,K,Q                    || timezone=UTC period=end repeats=revisions || key=["symbol","x"]
       H/A,202312,K,1                                      || timezone=UTC       || period=start
       H/A,12.2023,K,1                                     || timezone=UTC time_format=%m.%Y || period=end
       H/A,E,2024-01-03 00:00,1                            || timezone=UTC       || known_time_of_day=23:59
@@ -97,6 +98,8 @@ class RemedyTest {
       H/A,E,K,1 > symbol,event_time,known_time/A,E,2024-01-04T10:00Z || repeats=revisions || missing_columns=keep
       H/A,E,K,1 > symbol,event_time,known_time/A,E,2024-01-04T10:00Z || repeats=revisions || missing_columns=null
       symbol,event_time,known_time/A,E,2024-01-04T10:00Z > H/A,E,K,1 || repeats=revisions || missing_columns=keep
+      H,y/A,E,E,1,1 > H/A,E,2024-01-04T10:00Z,2 > H,y,record_id,deleted/A,E,2024-01-04T10:00Z,2,1,0,false > H,y/A,E,K,1,7 || repeats=revisions missing_columns=keep || missing_columns=null
+      H,y/A,E,E,1,1 > H/A,E,2024-01-04T10:00Z,2 > H,y,record_id,deleted/A,E,2024-01-04T10:00Z,2,1,0,false > H,y/A,E,K,1,7 || repeats=revisions missing_columns=keep || ties=last || H,y/A,E,K,1,7/A,E,2024-01-04T10:00Z,2,7
       H/A,E,K,0 > H/B,E,K,1.5                             || types={"x":"int64"} || types={"x":"float64"}
       A,E,K                                               || header_rows=0      || column_names=["symbol","event_time","known_time"]
       A,E,K                                               || column_names=["symbol","event_time"] || column_names=["symbol","event_time","known_time"]
@@ -177,6 +180,8 @@ class RemedyTest {
               "with other flags"),
           "KeySpellingIT",
           List.of("another spelling of the key", "put rows of both"),
+          "test_import_values.py",
+          List.of("exceeds the int64 range"),
           "ZeroColumnIT",
           List.of("Only a column of zeros"),
           "needs the catalog's imported files, millions of revisions, or a feed",

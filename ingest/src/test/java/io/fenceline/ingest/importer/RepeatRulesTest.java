@@ -16,10 +16,13 @@ import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatRulesTest {
@@ -288,6 +291,35 @@ class RepeatRulesTest {
 
     assertThat(readCloses(2, 3, 4)).containsExactly(500.0, 700.0, 500.0);
     assertThat(fixture.importText(header + rows.getFirst())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, 500", "true, 1, 700", "false, 1, 500", "true, 1100, 700"})
+  void refusesALateVintageBeforeACopyThatASkippedRowRepeated(
+      boolean hasExportColumns, int keyCount, double expected) {
+    String header = HEADER + "record_id,close,vwap" + (hasExportColumns ? ",deleted\n" : "\n");
+    String end = hasExportColumns ? ",false\n" : "\n";
+    UnaryOperator<String> repeatRow =
+        row ->
+            IntStream.range(0, keyCount)
+                .mapToObj(index -> (index == 0 ? "B" : "K" + index) + row)
+                .collect(Collectors.joining());
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    fixture.importText(header + repeatRow.apply(",1,2,1,500,10" + end));
+    fixture.importText(HEADER + "record_id,vwap\n" + repeatRow.apply(",1,4,1,11\n"));
+    fixture.withFrontier(hasExportColumns ? 0 : 4 * Times.SECOND);
+    assertThat(fixture.importText(header + repeatRow.apply(",1,4,1,500,11" + end))).isEmpty();
+    String vintage = header + "B,1,3,1,700,10" + end;
+    fixture.withBackfill();
+
+    assertThatThrownBy(() -> fixture.importText(vintage))
+        .hasMessageContainingAll("A skipped row", "--missing-columns null", "--ties last");
+    if (expected == 500) {
+      fixture.withRequest(request -> request.withMissingColumns(MissingColumns.NULL));
+    }
+    fixture.importText(vintage + (expected == 500 ? "" : "B,1,4,1,700,11" + end));
+
+    assertThat(readCloses(2, 3, 4)).containsExactly(500.0, 700.0, expected);
   }
 
   @Test

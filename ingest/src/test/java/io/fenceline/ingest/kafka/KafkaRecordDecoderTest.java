@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaRecordDecoderTest {
   private static final KafkaSource SOURCE =
@@ -45,6 +47,30 @@ class KafkaRecordDecoderTest {
         .extracting(Schema.Column::name)
         .containsExactly("price", "size");
     assertThat(batch.columns().get(1).isNull(0)).isTrue();
+  }
+
+  @Test
+  void readsJsonAsUtf8UnderTheEncodingOfASpecificationsFiles() {
+    RecordBatch batch =
+        decodeRecords("{'encoding': 'windows-1252', 'key': ['name']}", "'name': 'Cr\u00e8me'")
+            .orElseThrow();
+
+    assertThat(batch.getKey(0)).isEqualTo("Cr\u00e8me");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1252", "UTF-16LE", "UTF-16"})
+  void refusesJsonInAnotherEncoding(String encoding) {
+    var options = ReadOptions.fromJson("{\"encoding\": \"%s\"}".formatted(encoding));
+    byte[] value =
+        "{\"symbol\": \"Cr\u00e8me\", \"event_time\": \"2024-01-01T12:00Z\"}"
+            .getBytes(options.getCharset());
+    var records = List.of(new ConsumerRecord<>("trades", 0, 7, new byte[0], value));
+    var decoder = new KafkaRecordDecoder(SOURCE.withOptions(options));
+
+    assertThatThrownBy(
+            () -> decoder.decodeRecords(records, PRICES, KafkaCheckpoint.parseJson(null)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_INPUT);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hardwood.metadata.CompressionCodec;
+import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,19 +20,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetReaderTest {
+  private static final ReadOptions OPTIONS = ReadOptions.createDefault();
   private static final Path FIXTURES = Path.of("src/test/resources/formats");
 
   @ParameterizedTest
   @ValueSource(strings = {"dictionary", "plain", "version-2", "delta"})
   void readsTheCellsOfTheArrowFileInChunksOfAnySize(String encoding) throws IOException {
     var arrowFile = SourceFile.of("arrow", FIXTURES.resolve("pages.arrow"));
-    List<List<String>> expected = readRows(ArrowIpcReader.open(arrowFile), 1_000);
+    List<List<String>> expected = readRows(ArrowIpcReader.open(arrowFile, OPTIONS), 1_000);
     var file = SourceFile.of(encoding, FIXTURES.resolve("pages-" + encoding + ".parquet"));
 
     for (int maxRowCount : List.of(1, 44, 45, 128, 1_000)) {
-      assertThat(readRows(new ParquetReader(file), maxRowCount)).hasSize(300).isEqualTo(expected);
+      assertThat(readRows(new ParquetReader(file, OPTIONS), maxRowCount))
+          .hasSize(300)
+          .isEqualTo(expected);
       for (int maxRetainedByteCount : List.of(0, 2_000, 20_000)) {
-        assertThat(readRows(new ParquetReader(file, maxRetainedByteCount), maxRowCount))
+        assertThat(readRows(new ParquetReader(file, OPTIONS, maxRetainedByteCount), maxRowCount))
             .isEqualTo(expected);
       }
     }
@@ -42,7 +46,7 @@ class ParquetReaderTest {
     byte[] bytes = Files.readAllBytes(FIXTURES.resolve("pages-dictionary.parquet"));
     bytes[new String(bytes, ISO_8859_1).indexOf("S0")] = 'T';
 
-    assertThatThrownBy(() -> readRows(new ParquetReader(SourceFile.of("t", bytes)), 1_000))
+    assertThatThrownBy(() -> readRows(new ParquetReader(SourceFile.of("t", bytes), OPTIONS), 1_000))
         .hasMessageContainingAll("column 'symbol'", "wrong checksum");
   }
 
@@ -62,7 +66,7 @@ class ParquetReaderTest {
 
     for (String suffix : List.of(first, first + first, other)) {
       var file = SourceFile.of("t", (first + suffix).getBytes(ISO_8859_1));
-      assertThatThrownBy(() -> new ParquetReader(file))
+      assertThatThrownBy(() -> new ParquetReader(file, OPTIONS))
           .hasMessageContaining("a concatenation of Parquet files");
     }
   }
@@ -71,7 +75,7 @@ class ParquetReaderTest {
   void readsColumnsWhoseDecodedPagesExceedTheHeap() throws IOException {
     List<Integer> indexes = IntStream.range(0, 40).boxed().toList();
     try (var reader =
-        new ParquetReader(SourceFile.of("t", FIXTURES.resolve("long-pages.parquet")))) {
+        new ParquetReader(SourceFile.of("t", FIXTURES.resolve("long-pages.parquet")), OPTIONS)) {
       SourceChunk chunk = reader.readChunk(indexes, 10);
 
       assertThat(indexes).map(index -> chunk.decoder().apply(index).getText(9)).containsOnly("7");
@@ -100,7 +104,9 @@ class ParquetReaderTest {
             .insert(bytes.length - 8 - footerLength, "\0".repeat(100_000))
             .toString();
 
-    assertThat(readRows(new ParquetReader(SourceFile.of("t", padded.getBytes(ISO_8859_1))), 1))
+    assertThat(
+            readRows(
+                new ParquetReader(SourceFile.of("t", padded.getBytes(ISO_8859_1)), OPTIONS), 1))
         .containsExactly(List.of("PAR1PAR1"));
   }
 

@@ -5,17 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.feed.CheckedCommit;
+import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.importer.ImportAuthority;
 import io.fenceline.ingest.importer.Importer;
+import io.fenceline.ingest.keys.CheckedKeys;
+import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
@@ -282,6 +291,73 @@ class RepeatedRowsIT {
         .contains("column 'price'", "would restore the old value");
     sendJsonLines("undoing", "A", "'price': 1, 'size': 250").requireOutput();
     sendJsonLines("undoing", "B", "'price': 3, 'size': 300").requireOutput();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAFedCorrectionThatAConcurrentImportWouldUndo(boolean acceptsOmissions) {
+    String dataset = "undone_" + acceptsOmissions;
+    sendJsonLines(dataset, "A", "'price': 1, 'size': 300").requireOutput();
+    DatasetInfo checked = getDatasetInfo(dataset);
+    byte[] text =
+        "symbol,event_time,record_id,price,size\nA,2024-01-02T10:00Z,0,3,300".getBytes(UTF_8);
+    RecordBatch rows =
+        new FeedDecoder(checked.schema(), ReadOptions.createDefault())
+            .decodeBatch(SourceFile.of("batch", text));
+    Path revision = writeRows("A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",2");
+    cluster.runCli("import", dataset, revision, "--missing-columns=keep").requireOutput();
+
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var open = new CatalogCommand.OpenProducer(dataset, Schema.of(), "q", "s", false);
+      var lease =
+          new FeedApi.ProducerLease(
+              dataset, "q", context.catalog().call(open).lease().fenceToken());
+      var commit = new CheckedCommit(new RevisionChecks(context), checked, false, acceptsOmissions);
+      var batch =
+          new FeedAppender.DecodedBatch(rows, checked.schema(), commit, CheckedKeys.createEmpty());
+
+      assertThatThrownBy(() -> new FeedAppender(context).appendBatch(lease, 0, batch, null))
+          .hasMessageContaining("would restore the old value");
+    }
+  }
+
+  @Test
+  void refusesAFedOrImportedQuarterThatWouldReviseAFedMonth() {
+    BiFunction<String, String, CliResult> sendPeriod =
+        (command, period) -> {
+          Path file = writeRows("A,%s,%s,12".formatted(period, Instant.now().plusSeconds(3_600)));
+          String arguments =
+              "%s periods %s --period=end --timezone=UTC --repeats=revisions"
+                  .formatted(command, file);
+          return cluster.runCli((Object[]) arguments.split(" ", -1));
+        };
+    CliResult first = sendPeriod.apply("feed send", "2024-03");
+
+    for (String command : List.of("feed send", "import")) {
+      assertThat(sendPeriod.apply(command, "2024-Q1").stderr())
+          .contains("is a quarter, but would revise a month");
+      sendPeriod.apply(command, "2024-03").requireOutput();
+    }
+    assertThat(first.stderr()).doesNotContain("__source");
+    assertThat(cluster.getClient().getDataset("periods").columns()).hasSize(1);
+  }
+
+  @Test
+  void remembersThatAnExportRepeatedACopiedValue() {
+    BiFunction<String, String, CliResult> importRow =
+        (columns, row) -> {
+          String text =
+              "symbol,event_time,known_time,record_id,deleted,%s\nA,2024-01-01T10:00Z,%s"
+                  .formatted(columns, row);
+          Path file = cluster.writeFile("copies.csv", text);
+          return cluster.runCli("import", "copies", file, "--missing-columns=keep");
+        };
+    importRow.apply("x,y", "2024-01-02T10:00Z,1,false,1,500").requireOutput();
+    importRow.apply("x", "2024-01-04T10:00Z,1,false,2").requireOutput();
+    importRow.apply("x,y", "2024-01-04T10:00Z,1,false,2,500").requireOutput();
+
+    assertThat(importRow.apply("x,y", "2024-01-03T10:00Z,1,false,1,700").stderr())
+        .contains("A skipped row");
   }
 
   @Test

@@ -389,6 +389,26 @@ class SourceSpecIT {
         .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-03T10:01:00Z 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "marked, --null-value=-999, 00:00Z, ''",
+    "delayed, --event-time-shift 1m, 01:00Z, -999"
+  })
+  void asksWhetherAFileWithNewRowsIsAnExportIfTheSourceCanHaveGainedItsColumns(
+      String name, String flags, String minutes, String value) {
+    String dataset = "gained_" + name;
+    String header = "symbol,event_time,known_time,";
+    String row = "\nA,2024-01-0%dT10:00Z,2024-01-0%1$dT12:00Z,";
+    requireStatus(importText(dataset, header + "x" + row.formatted(2) + 1, flags));
+    String delivery = header + "record_id,deleted,x" + row.formatted(3) + "1,false,-999";
+
+    assertThat(importText(dataset, delivery, "").stderr()).contains("--spec NAME", "--key symbol");
+    assertThat(requireStatus(importText(dataset, exportText(dataset), ""))).contains("No new rows");
+    requireStatus(importText(dataset, delivery, "--spec default"));
+
+    assertThat(exportRows(dataset)).endsWith("A 2024-01-03T10:" + minutes + " " + value);
+  }
+
   @Test
   void readsACorrectionWithAColumnOfKnownTimesByTheOtherFlags() {
     String flags = "--event-time-shift 1m --null-value=-999 --known-delay 0s";

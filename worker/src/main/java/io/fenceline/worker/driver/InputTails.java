@@ -1,6 +1,5 @@
 package io.fenceline.worker.driver;
 
-import io.fenceline.worker.live.InputObservation;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -21,6 +20,7 @@ import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.worker.input.FlowRecording;
 import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.live.InputObservation;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.task.TaskContext;
 import java.time.Duration;
@@ -238,7 +238,9 @@ final class InputTails implements StepInputs {
 
     @Override
     public List<String> listSilentProducers(long asOfTime) {
-      return manifest == null ? List.of() : InputObservation.of(List.of(manifest)).getStateAt(asOfTime).silentProducers();
+      return manifest == null
+          ? List.of()
+          : InputObservation.of(List.of(manifest)).getStateAt(asOfTime).silentProducers();
     }
 
     @Override

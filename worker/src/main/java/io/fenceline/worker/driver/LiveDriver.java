@@ -1,6 +1,5 @@
 package io.fenceline.worker.driver;
 
-import io.fenceline.worker.live.InputObservation;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -13,6 +12,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.worker.bars.BarLoader;
+import io.fenceline.worker.live.InputObservation;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.StepSubscription;
 import io.fenceline.worker.task.TaskContext;

@@ -246,7 +246,8 @@ final class RunningAggregator {
         aggregator.advanceTo(frontier);
       }
 
-      listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), observation.getStateAt(asOfTime));
+      listener.publishSteps(
+          this, List.copyOf(updates), aggregator.getTime(), observation.getStateAt(asOfTime));
       updates.clear();
       if (keys.getSlotCount() > reservedSlotCount) {
         reserveSlots(keys.getSlotCount(), /* isNewWork= */ false);
