@@ -46,6 +46,7 @@ public final class ExtensionApi {
    * @param timezone the zone of a date; UTC if null
    * @param missing the {@code missing=} with which an XGBoost model was trained: a number, or
    *     {@code NaN} for XGBoost's default. Required unless the file records it
+   * @param idempotencyKey with {@code live}, a repeat with the same key returns the first version
    */
   public record AddModelRequest(
       String name,
@@ -53,7 +54,8 @@ public final class ExtensionApi {
       @Nullable String timezone,
       boolean live,
       boolean isPrivate,
-      @Nullable String missing) {
+      @Nullable String missing,
+      @Nullable String idempotencyKey) {
     public static AddModelRequest of(String name) {
       return Records.createRecord(AddModelRequest.class, name);
     }
@@ -76,6 +78,10 @@ public final class ExtensionApi {
 
     public AddModelRequest withPrivate(boolean value) {
       return Records.replaceComponent(this, "isPrivate", value);
+    }
+
+    public AddModelRequest withIdempotencyKey(@Nullable String value) {
+      return Records.replaceComponent(this, "idempotencyKey", value);
     }
 
     public AddModelRequest withKnownInstant(@Nullable Instant value) {

@@ -51,7 +51,7 @@ public final class AddModelCommand extends ClientCommand {
   protected void execute() {
     var request =
         new ExtensionApi.AddModelRequest(
-            name, knownTime, timezone, isLive, privacy.isSet(), missing);
+            name, knownTime, timezone, isLive, privacy.isSet(), missing, null);
     ExtensionApi.ModelVersion version = createClient().addModel(request, file);
     printStatus(
         "Model %s has %s over %s features from %s"

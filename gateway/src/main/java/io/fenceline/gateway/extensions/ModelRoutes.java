@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.extensions.ExtensionApi.AddModelRequest;
 import io.fenceline.client.extensions.ExtensionApi.ModelVersion;
-import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -34,7 +34,6 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
-import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
@@ -47,7 +46,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,10 +111,19 @@ public final class ModelRoutes implements RouteGroup {
       }
       return new ModelVersion(name, knownTime, treeCount, model.featureCount());
     }
-    attachChunks(call.getPrincipal(), name, encoded, knownTime);
     if (knownTime == null) {
-      knownTime = Times.toInstant(appendVersion(author, name, encoded.text()));
+      String key = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
+      var append =
+          new LiveModelAppend(context, name, encoded.text(), call.getPrincipal().name(), key);
+      knownTime =
+          append
+              .findKnownTime()
+              .orElseGet(() -> {
+                attachChunks(call.getPrincipal(), name, encoded, null);
+                return append.commitVersion(author);
+              });
     } else {
+      attachChunks(call.getPrincipal(), name, encoded, knownTime);
       importVersion(author, name, encoded.text(), Times.toNanos(knownTime));
     }
     if (encoded.attachmentHash() != null) {
@@ -348,32 +355,5 @@ public final class ModelRoutes implements RouteGroup {
                 Times.format(knownTime),
                 Times.format(context.findDataset(name).orElseThrow().getStatedFrontier()),
                 name));
-  }
-
-  /** Returns the known time. A retried request appends the same model again, which is harmless. */
-  private long appendVersion(Author author, String name, String model) {
-    String producerId = "model";
-    var open =
-        new CatalogCommand.OpenProducer(
-            name,
-            ModelDataset.SCHEMA,
-            producerId,
-            UUID.randomUUID().toString(),
-            false,
-            null,
-            author);
-    var producer = context.catalog().call(open);
-    try {
-      var lease = new FeedApi.ProducerLease(name, producerId, producer.lease().fenceToken());
-      var batch =
-          new FeedAppender.DecodedBatch(ModelDataset.createVersion(model, 0), ModelDataset.SCHEMA);
-      return new FeedAppender(context)
-          .appendBatch(lease, producer.nextSequence(), batch, null)
-          .knownTime();
-    } finally {
-      context
-          .catalog()
-          .call(new CatalogCommand.CloseProducer(name, producerId, producer.lease().fenceToken()));
-    }
   }
 }

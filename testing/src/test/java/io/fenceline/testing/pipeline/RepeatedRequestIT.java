@@ -2,14 +2,19 @@ package io.fenceline.testing.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.extensions.ExtensionApi.AddModelRequest;
+import io.fenceline.client.extensions.ExtensionApi.ModelVersion;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,16 +94,50 @@ class RepeatedRequestIT {
     }
   }
 
+  @Test
+  void liveModelIsAddedOnceForEachIdempotencyKey() {
+    var request = AddModelRequest.of("repeated").withLive(true);
+    ModelVersion expected = client.addModel(request.withIdempotencyKey("first"), writeModel(1));
+    client.addModel(request, writeModel(2));
+
+    assertThat(client.addModel(request.withIdempotencyKey("first"), writeModel(1))).isEqualTo(expected);
+    assertThat(client.getDataset("repeated").rowCount()).isEqualTo(2);
+    assertThatThrownBy(() -> client.addModel(request.withIdempotencyKey("first"), writeModel(2)))
+        .hasMessageContaining("use a new key");
+    assertThat(client.addModel(request, writeModel(1)).knownTime()).isAfter(expected.knownTime());
+  }
+
+  @Test
+  void liveModelIsAddedAfterItsLeaseHasExpired() throws Exception {
+    var request = AddModelRequest.of("stalled").withLive(true).withIdempotencyKey("key");
+    Path file = writeModel(1);
+    var version = new FutureTask<>(() -> client.addModel(request, file));
+    NodeProcess store = cluster.getNode("store-1");
+    store.pause();
+    try {
+      Thread.ofVirtual().start(version);
+      // A dataset can be closed once it exists and no producer has a lease.
+      Pipelines.waitUntil(() -> catchThrowable(() -> client.closeDataset("stalled", false)) == null);
+    } finally {
+      store.resume();
+    }
+
+    assertThat(version.get().name()).isEqualTo("stalled");
+    assertThat(client.getDataset("stalled").rowCount()).isEqualTo(1);
+  }
+
   private static void addModel(int score) {
     tryAddModel("signal", score).requireOutput();
   }
 
   private static CliResult tryAddModel(String name, int score) {
-    Path file =
-        cluster.writeFile(
+    return cluster.runCli("model", "add", name, writeModel(score), "--known-time=2024-01-01");
+  }
+
+  private static Path writeModel(int score) {
+    return cluster.writeFile(
             "model.txt",
             "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\nTree=0\nsplit_feature=0\nthreshold=0.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 %d\n\nend of trees\n"
                 .formatted(score));
-    return cluster.runCli("model", "add", name, file, "--known-time=2024-01-01");
   }
 }
