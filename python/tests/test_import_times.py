@@ -153,14 +153,15 @@ def test_update_corrects_the_past_month_ends(client, tmp_path):
     assert [end.day for end in window_ends if end.month == 1] == [31]
 
 
-def test_update_names_the_closures_that_it_backdates(client, tmp_path):
-    days = ["2012-10-01", "2012-10-26", "2012-10-29", "2012-10-31", "2012-11-01"]
+def test_update_removes_a_past_date_only_as_a_stated_holiday(client, tmp_path):
+    days = ["2012-10-01", "2012-10-08", "2012-10-26", "2012-10-29", "2012-10-31", "2012-11-01"]
     client.add_calendar("STORM", write_sessions(tmp_path, days))
+    actual_sessions = write_sessions(tmp_path, [days[0], days[2], *days[4:]])
 
-    with pytest.warns(UserWarning, match="2012-10-29.*calendar close"):
-        client.update_calendar("STORM", write_sessions(tmp_path, [*days[:2], *days[3:]]))
-    assert not client.update_calendar("STORM", write_sessions(tmp_path, days))["notes"]
-    client.close_session("STORM", days[2])
+    with pytest.raises(fenceline.InvalidRequestError, match="10-08, 2012-10-29.*calendar close"):
+        client.update_calendar("STORM", actual_sessions)
+    client.close_session("STORM", days[3])
+    assert client.update_calendar("STORM", actual_sessions, holidays=True)["session_count"] == 4
 
     frame = {"symbol": ["A"], "event_time": days[:1], "price": [1.0]}
     client.import_frame("storm", frame, session_close="STORM", known_delay="0s")

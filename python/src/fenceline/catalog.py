@@ -94,12 +94,16 @@ class CatalogClient:
         """Add a calendar from a CSV file with the columns open,close, in an exchange's zone."""
         return self._upload_file(build_path("calendars", name), file, {"timezone": timezone})
 
-    def update_calendar(self, name: str, file: str | os.PathLike[str]) -> Json:
-        """Replace a calendar's sessions from the first open to the last close of a CSV file."""
-        calendar = self._upload_file(build_path("calendars", name, "sessions"), file, {})
-        for note in calendar.get("notes", ()):
-            warnings.warn(note, stacklevel=2)
-        return calendar
+    def update_calendar(
+        self, name: str, file: str | os.PathLike[str], *, holidays: bool = False
+    ) -> Json:
+        """Replace a calendar's sessions from the first open to the last close of a CSV file.
+
+        Removing a past date needs `holidays`, which states that it was known in advance. Record an
+        unplanned closure with `close_session` instead.
+        """
+        query = {"holidays": holidays or None}
+        return self._upload_file(build_path("calendars", name, "sessions"), file, query)
 
     def close_session(self, calendar: str, when: Time) -> Json:
         """Remove the sessions of a date, or close a session early at a time."""

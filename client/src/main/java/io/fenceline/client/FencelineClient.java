@@ -17,6 +17,7 @@ import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.http.ResponseStream;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
@@ -167,7 +168,12 @@ public final class FencelineClient {
   /** Adds an XGBoost JSON file or a LightGBM text file as a version of a model. */
   public ExtensionApi.ModelVersion addModel(ExtensionApi.AddModelRequest request, Path file) {
     ImportClient.requireReadableFile(file);
-    return connection.upload(ExtensionApi.ADD_MODEL, request, output -> Files.copy(file, output));
+    ExtensionApi.AddModelRequest repeatable =
+        request.live()
+            ? request.withIdempotencyKey(IdempotencyKeys.getOrGenerate(request.idempotencyKey()))
+            : request;
+    return connection.upload(
+        ExtensionApi.ADD_MODEL, repeatable, output -> Files.copy(file, output));
   }
 
   public List<CalendarApi.CalendarSummary> listCalendars() {
@@ -183,12 +189,17 @@ public final class FencelineClient {
   public CalendarApi.CalendarSummary addCalendar(
       String name, byte[] csv, @Nullable String timezone) {
     return connection.upload(
-        CalendarApi.ADD_CALENDAR, new CalendarApi.CalendarName(name, timezone), csv);
+        CalendarApi.ADD_CALENDAR, CalendarApi.CalendarName.of(name).withTimezone(timezone), csv);
   }
 
   /** Replaces a calendar's sessions from the first open to the last close of {@code csv}. */
   public CalendarApi.CalendarSummary updateCalendar(String name, byte[] csv) {
-    return connection.upload(CalendarApi.UPDATE_CALENDAR, CalendarApi.CalendarName.of(name), csv);
+    return updateCalendar(CalendarApi.CalendarName.of(name), csv);
+  }
+
+  /** Updates a calendar with the options of {@code request}. */
+  public CalendarApi.CalendarSummary updateCalendar(CalendarApi.CalendarName request, byte[] csv) {
+    return connection.upload(CalendarApi.UPDATE_CALENDAR, request, csv);
   }
 
   /** Removes the sessions of a date, or closes a session early. */

@@ -7,7 +7,6 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Records;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that add, change and list calendars. */
@@ -15,9 +14,12 @@ public final class CalendarApi {
   public static final int MAX_FILE_BYTES = 4 << 20;
 
   /**
-   * {@code timezone} is the exchange's zone, in which {@code --session-close} dates the sessions.
+   * The calendar to add or update.
+   *
+   * @param timezone the exchange's zone, in which {@code --session-close} dates the sessions
+   * @param holidays true lets an update remove past dates, as holidays that were always known
    */
-  public record CalendarName(String name, @Nullable String timezone) {
+  public record CalendarName(String name, @Nullable String timezone, @Nullable Boolean holidays) {
     public static CalendarName of(String name) {
       return Records.createRecord(CalendarName.class, name);
     }
@@ -25,24 +27,18 @@ public final class CalendarApi {
     public CalendarName withTimezone(@Nullable String value) {
       return Records.replaceComponent(this, "timezone", value);
     }
+
+    public CalendarName withHolidays(boolean value) {
+      return Records.replaceComponent(this, "holidays", value ? true : null);
+    }
   }
 
-  /** A calendar's sessions. Only the reply to an update can have {@code notes}. */
   public record CalendarSummary(
       String name,
       ContentHash calendarId,
       int sessionCount,
       Instant firstOpen,
-      Instant lastClose,
-      List<String> notes) {
-    public CalendarSummary {
-      notes = Objects.requireNonNullElse(notes, List.of());
-    }
-
-    public CalendarSummary withNotes(List<String> value) {
-      return Records.replaceComponent(this, "notes", value);
-    }
-  }
+      Instant lastClose) {}
 
   /**
    * Either of two closures.

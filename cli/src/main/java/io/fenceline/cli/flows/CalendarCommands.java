@@ -40,18 +40,17 @@ public final class CalendarCommands {
     private Path file;
 
     void uploadSessions(
-        Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint, @Nullable String timezone)
+        Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint, @Nullable String timezone, boolean hasHolidays)
         throws IOException {
       try (InputStream input = Files.newInputStream(file)) {
-        CalendarSummary calendar =
-            createClient()
-                .getConnection()
-                .upload(
-                    endpoint,
-                    new CalendarApi.CalendarName(name, timezone),
-                    input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1));
-        printStatus(describeCalendar(calendar));
-        calendar.notes().forEach(note -> printStatus("Note: " + note));
+        printStatus(
+            describeCalendar(
+                createClient()
+                    .getConnection()
+                    .upload(
+                        endpoint,
+                        CalendarApi.CalendarName.of(name).withTimezone(timezone).withHolidays(hasHolidays),
+                        input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1))));
       }
     }
   }
@@ -66,7 +65,7 @@ public final class CalendarCommands {
 
     @Override
     protected void execute() throws IOException {
-      uploadSessions(CalendarApi.ADD_CALENDAR, timezone);
+      uploadSessions(CalendarApi.ADD_CALENDAR, timezone, false);
     }
   }
 
@@ -74,9 +73,14 @@ public final class CalendarCommands {
       description =
           "Extend or correct a calendar. The file's sessions replace those from its first open to its last close.")
   public static final class Update extends Upload {
+    @Option(
+        names = "--holidays",
+        description = "The past dates that the file lacks were scheduled holidays, and no unplanned closures.")
+    private boolean hasHolidays;
+
     @Override
     protected void execute() throws IOException {
-      uploadSessions(CalendarApi.UPDATE_CALENDAR, null);
+      uploadSessions(CalendarApi.UPDATE_CALENDAR, null, hasHolidays);
     }
   }
 

@@ -134,8 +134,7 @@ public final class CalendarRegistry {
         calendar.getId(),
         calendar.getSessionCount(),
         Times.toInstant(calendar.opens()[0]),
-        Times.toInstant(calendar.getLastClose()),
-        List.of());
+        Times.toInstant(calendar.getLastClose()));
   }
 
   /** Reads a calendar, and makes each change of it that is under way repeat its checks. */

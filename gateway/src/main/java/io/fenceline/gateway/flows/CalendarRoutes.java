@@ -22,7 +22,6 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,6 +38,13 @@ public final class CalendarRoutes implements RouteGroup {
 
   /** A longer gap between two sessions can separate trading days. */
   private static final long MAX_BREAK_NANOS = Times.DAY / 2;
+
+  /** In an update, a change of the past is a correction, which earlier sessions know. */
+  private enum ChangeKind {
+    CLOSURE,
+    UPDATE,
+    UPDATE_WITH_HOLIDAYS
+  }
 
   private final ClusterClients cluster;
   private final CalendarRegistry registry;
@@ -74,12 +80,18 @@ public final class CalendarRoutes implements RouteGroup {
                   sessions.opens(),
                   sessions.closes(),
                   0);
-          return changeCalendar(request.name(), replacement::replaceSessions, true);
+          return changeCalendar(
+              request.name(),
+              replacement::replaceSessions,
+              Boolean.TRUE.equals(request.holidays())
+                  ? ChangeKind.UPDATE_WITH_HOLIDAYS
+                  : ChangeKind.UPDATE);
         });
     router.add(
         CalendarApi.CLOSE_SESSION,
         (_, request) ->
-            changeCalendar(request.name(), calendar -> closeSession(calendar, request), false));
+            changeCalendar(
+                request.name(), calendar -> closeSession(calendar, request), ChangeKind.CLOSURE));
     router.add(CalendarApi.LIST_CALENDARS, (_, _) -> registry.listCalendars());
   }
 
@@ -89,6 +101,7 @@ public final class CalendarRoutes implements RouteGroup {
 
   private CalendarApi.CalendarSummary addCalendar(
       CalendarApi.CalendarName request, Calendar calendar, boolean isAdmin) {
+    Arguments.checkArgument(request.holidays() == null, "Only an update takes holidays");
     String name = request.name();
     String timezone =
         request.timezone() == null ? null : TimeZoneRules.parseName(request.timezone()).name();
@@ -208,9 +221,8 @@ public final class CalendarRoutes implements RouteGroup {
                     && hasSession(new Calendar(change.opens(), change.closes()), date, zone));
   }
 
-  /** With {@code isUpdate}, a change of the past is a correction, which earlier sessions know. */
   private CalendarApi.CalendarSummary changeCalendar(
-      String name, UnaryOperator<Calendar> edit, boolean isUpdate) {
+      String name, UnaryOperator<Calendar> edit, ChangeKind kind) {
     Calendar original =
         registry
             .findOriginal(name)
@@ -222,7 +234,6 @@ public final class CalendarRoutes implements RouteGroup {
     // Refreshes the calendar by which the runs' windows get their times.
     var _ = cluster.calendars().readChanges(changeKey);
     long usedTime = usage.findLastUsedTime(changeKey);
-    List<LocalDate> correctedDates = new ArrayList<>();
     cluster
         .calendars()
         .appendChanges(
@@ -251,27 +262,31 @@ public final class CalendarRoutes implements RouteGroup {
               List<CalendarChange> changes =
                   change.stream()
                       .map(found ->
-                          isUpdate ? found.toUpdate(calendar, now) : found.withRecordTime(now))
+                          kind == ChangeKind.CLOSURE
+                              ? found.withRecordTime(now)
+                              : found.toUpdate(calendar, now))
                       .toList();
-              correctedDates.clear();
-              changes.forEach(each -> correctedDates.addAll(each.listCorrectedClosures(calendar)));
+              if (kind == ChangeKind.UPDATE) {
+                changes.forEach(
+                    each -> refuseRemovedDates(name, each.listCorrectedClosures(calendar)));
+              }
               return changes;
             });
     // After the reply, no gateway has the earlier version.
     Futures.sleep(CalendarClient.MAX_AGE);
-    return registry.describeCalendar(name).withNotes(describeCorrections(correctedDates));
+    return registry.describeCalendar(name);
   }
 
   /** A file of sessions does not say whether a missing date was a holiday or a sudden closure. */
-  private static List<String> describeCorrections(List<LocalDate> dates) {
-    return dates.isEmpty()
-        ? List.of()
-        : List.of(
-            ("The update removes the past dates %s%s as corrections, so sessions_left_in_month() and weekly and monthly windows know of them from the start."
-                    + " If one was an unplanned closure, that looks ahead. Before any run, restore its session with another update, and record it with 'fenceline calendar close'")
-                .formatted(
-                    dates.stream().limit(MAX_LISTED_DATE_COUNT).toList(),
-                    dates.size() > MAX_LISTED_DATE_COUNT ? " and later ones" : ""));
+  private static void refuseRemovedDates(String name, List<LocalDate> dates) {
+    Arguments.checkArgument(
+        dates.isEmpty(),
+        ("The file lacks the past dates %s%s of calendar %s, and does not show whether they were known in advance."
+                + " Record each unplanned closure with 'fenceline calendar close' first. If the remaining dates were scheduled holidays, pass --holidays")
+            .formatted(
+                dates.stream().limit(MAX_LISTED_DATE_COUNT).toList(),
+                dates.size() > MAX_LISTED_DATE_COUNT ? " and later ones" : "",
+                name));
   }
 
   /**
