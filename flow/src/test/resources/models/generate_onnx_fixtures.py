@@ -62,7 +62,25 @@ def build_residual_graph() -> Any:
     return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 18)])
 
 
+def build_opset12_graph() -> onnx.ModelProto:
+    """Before opset 13, the axes of Squeeze are an attribute."""
+    constants = {"weights": np.array([[2, -1]], np.float32), "bias": np.array([0.5], np.float32)}
+    nodes = [
+        helper.make_node("Gemm", ["features", "weights", "bias"], ["column"], transB=1),
+        helper.make_node("Squeeze", ["column"], ["score"], axes=[1]),
+    ]
+    graph = helper.make_graph(
+        nodes,
+        "linear",
+        [helper.make_tensor_value_info("features", onnx.TensorProto.FLOAT, ["rows", 2])],
+        [helper.make_tensor_value_info("score", onnx.TensorProto.FLOAT, ["rows"])],
+        [numpy_helper.from_array(value, name) for name, value in constants.items()],
+    )
+    return helper.make_model(graph, opset_imports=[helper.make_opsetid("", 12)], ir_version=7)
+
+
 def main() -> None:
+    onnx.save(build_opset12_graph(), DIRECTORY / "opset12.onnx")
     training = RANDOM.normal(1, 2, size=(300, 3))
     labels = np.tanh(training[:, 0]) + training[:, 1] * training[:, 2] / 5
     features = np.round(RANDOM.normal(1, 2, size=(37, 3)), 2)

@@ -24,6 +24,7 @@ final class OnnxNode {
   private static final int TEXT = 4;
   private static final int TENSOR = 5;
   private static final int FLOATS = 7;
+  private static final int INTEGERS = 8;
 
   private static final int MAX_ATTRIBUTE_COUNT = 64;
 
@@ -47,6 +48,12 @@ final class OnnxNode {
 
   long readInteger(String name, long defaultValue) {
     return takeAttribute(name).map(attribute -> attribute.getInteger(INTEGER)).orElse(defaultValue);
+  }
+
+  long[] readIntegers(String name) {
+    return takeAttribute(name)
+        .map(attribute -> attribute.listIntegers(INTEGERS))
+        .orElse(new long[0]);
   }
 
   double readFloat(String name, double defaultValue) {

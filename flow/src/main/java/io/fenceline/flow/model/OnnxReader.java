@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 
 /** Reads the ONNX graphs that map a matrix of rows by features to one number for each row. */
 final class OnnxReader {
@@ -255,9 +256,12 @@ final class OnnxReader {
   private Variable reshapeVariable(OnnxNode node, Variable x) {
     int unitCount = builder.getUnitCount(x.number());
     if (node.operator.equals("Squeeze")) {
-      boolean isLastAxis =
-          !node.hasInput(1)
-              || Arrays.stream(getConstant(node, 1).values()).allMatch(axis -> Math.abs(axis) == 1);
+      // Before opset 13, the axes are an attribute.
+      DoubleStream axes =
+          node.hasInput(1)
+              ? Arrays.stream(getConstant(node, 1).values())
+              : Arrays.stream(node.readIntegers("axes")).asDoubleStream();
+      boolean isLastAxis = axes.allMatch(axis -> Math.abs(axis) == 1);
       requireSupported(unitCount == 1 && isLastAxis, "an axis other than that of a single unit");
       return new Variable(x.number(), true);
     }

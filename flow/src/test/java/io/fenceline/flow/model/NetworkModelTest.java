@@ -40,8 +40,16 @@ class NetworkModelTest {
     assertThat(actual).containsExactly(expected.predictions().get(name + ".onnx"), within(3e-6));
   }
 
+  @Test
+  void readsTheAxesOfASqueezeFromItsAttribute() throws IOException {
+    Model model = parseBytes(readFile("opset12"));
+
+    assertThat(TreeModelTest.scoreRows(model, new double[][] {{3}, {4}})).containsExactly(2.5);
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "opset12, 'axes@\u0001', 'axes@\u0002', 'an axis other than'",
     "forest, '', '', 'operators [TreeEnsembleRegressor] are not supported'",
     "relu, Relu, Selu, 'operators [Selu] are not supported'",
     "residual, transB, transA, 'Gemm, transA is not supported'",
