@@ -23,7 +23,7 @@ None but the last was built, so the others have no numbers.
 
 `SplitBasis` says in whose shares a value is: the window's last bar's, its own bar's, or none. `SplitDegree` is its exponent for each factor, as a power or as a logarithm. An operator that `SplitDegrees` does not list, such as a plug-in or a later built-in, gives an unknown degree, so an omission causes a refusal.
 
-The one assumption is that a factor which is applied to a recorded value of its own bar adjusts it. `sum(p.volume) / f` is therefore accepted, although it is wrong. `adjust quantity` names the direction instead.
+The one assumption is that a factor which is applied to a recorded value of its own bar adjusts it. `sum(p.volume) / f` is therefore accepted, although it is wrong, unless [the flow contradicts itself](bugs/bug-split-proof-accepts-wrong-adjustment.md). `adjust quantity` names the direction instead.
 
 At the window's last bar, adjusted and recorded values are equal, whatever their unit. So `close * sum(p.volume)` is a valid output, and only reading its earlier bars is refused.
 
@@ -45,4 +45,4 @@ Nine state expressions that the old tests accepted are now refused. Two of them,
 
 - The first property test divided one key's price by another's and expected no change. That ratio is no return.
 - The first version stopped at the flow's boundary. Each window of a result is a first release, so a reader's lag of an adjusted output had the same bug. The input's binding now lists such outputs.
-- Versions from before 0.6.0 were not analyzed, and submitting one again keeps its version. On an upgraded cluster, a tester's reader of such a version showed -52% at a split. They are now analyzed without being refused: a value that the rules would refuse counts as one that a split changes (`LanguageVersionTest.listsTheAdjustedOutputsOfAStoredFlow`). Their stored bindings still lack the lists of their own input flows.
+- Versions from before 0.6.0 were not analyzed, and submitting one again keeps its version. On an upgraded cluster, a tester's reader of such a version showed -52% at a split. They are now analyzed without being refused: a value that the rules would refuse counts as one that a split changes (`LanguageVersionTest.listsTheAdjustedOutputsOfAStoredFlow`). Their stored bindings lack the lists of their own input flows, which [are now derived for each new reader](bugs/bug-upgraded-chain-shows-split-as-price-move.md).

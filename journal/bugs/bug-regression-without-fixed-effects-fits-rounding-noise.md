@@ -1,8 +1,9 @@
-# Regressions without `fixed_effects` publish slopes of 1e16 for a regressor of rounding noise
+# Regressions without `fixed_effects` published slopes of 1e16 for a regressor of rounding noise
 
-Open. No fix has been tried yet, and release 0.6.0 does the same.
-
-- **Found by:** a tester, a model.
-- **Symptom:** `ts_beta` or `ts_coefficient` on the return of cash at a constant rate, or `cs_slope(y, [sector_pe], 1, by = sector)` with a ratio that is constant in each sector. The result is: slopes of up to 1.3e16.
-- **Cause:** By reading, `CrossSectionLowering.removeNoise` applies only under `fixed_effects`; elsewhere the pivot is still compared with the centered diagonal. The return of cash has noise of 1e-12 of its mean, above `ROUNDING_ERROR` (1e-14).
-- **Test:** `known-bugs/regression-without-fixed-effects-fits-rounding-noise`.
+- **Found by:** a tester (a model).
+- **Symptom:** `ts_beta` and `ts_coefficient` on the return of cash, and `cs_slope` by sector on a ratio that is constant in each sector, gave slopes of up to 1.3e16.
+- **Cause:** Only an exactly constant variable was singular. The pivot was compared with the centered diagonal, which is itself only noise.
+- **Fix:** In language version 6, every operator that divides by a deviation applies one [noise floor](../noise-floor.md): the regressions, `ts_beta`, the correlations, `cs_zscore`, `ts_skew` and `ts_kurtosis`.
+- **Test:** `NoiseFloorTest`. `GoldenHashTest` pins the bytes of version 5.
+- **Cost:** A new flow id for flows with these operators.
+- **Not fixed:** Noise around a mean of 0 has the moments of a small variable, so it is still fitted.

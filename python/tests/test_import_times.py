@@ -158,7 +158,7 @@ def test_update_removes_a_past_date_only_as_a_stated_holiday(client, tmp_path):
     client.add_calendar("STORM", write_sessions(tmp_path, days))
     actual_sessions = write_sessions(tmp_path, [days[0], days[2], *days[4:]])
 
-    with pytest.raises(fenceline.InvalidRequestError, match="10-08, 2012-10-29.*calendar close"):
+    with pytest.raises(fenceline.InvalidRequestError, match=r"10-08, 2012-10-29.*calendar close"):
         client.update_calendar("STORM", actual_sessions)
     client.close_session("STORM", days[3])
     assert client.update_calendar("STORM", actual_sessions, holidays=True)["session_count"] == 4

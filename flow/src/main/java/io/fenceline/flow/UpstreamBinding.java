@@ -41,6 +41,26 @@ public record UpstreamBinding(
   /** One generation of a dataset. */
   public record SourceDataset(String name, ContentHash datasetId) {}
 
+  UpstreamBinding withSplitDependentOutputs(List<String> outputs) {
+    return new UpstreamBinding(
+        reference,
+        aliasSetTime,
+        runId,
+        calendarName,
+        calendar,
+        barDuration,
+        windowDuration,
+        delay,
+        hasWholeSessionDays,
+        isSummary,
+        windowByteCount,
+        level,
+        datasets,
+        startTime,
+        hasScheduledWeeks,
+        outputs);
+  }
+
   public Schedule createSchedule(FlowEnvironment environment) {
     return new Schedule(
         calendarName == null

@@ -292,6 +292,75 @@ class LanguageVersionTest {
         .containsExactlyInAnyOrder("close", "unproved", "kept");
   }
 
+  @Test
+  void compilesStoredAdjustmentsThatContradictEachOther() {
+    String body = "bar 1d; let f = adjustment_factor(t.price); output x = c / f; output y = c * f";
+
+    assertThat(compileBody(body, 5).getOutputNames()).hasSize(2);
+    assertThatThrownBy(() -> compileBody(body, 6)).hasMessageContaining("contradicts");
+  }
+
+  /** The binding of the input flow lists no adjusted output. */
+  @ParameterizedTest
+  @CsvSource({"4, last(f.price), x", "5, last(f.price), x", "5, 'lag(last(f.price), 1)', x y"})
+  void listsTheAdjustedOutputsThatAStoredFlowPassesOn(int version, String x, String expected) {
+    StoredFlow input =
+        StoredFlow.compileBody("bar 1d; output price = c / adjustment_factor(t.price)", 4);
+    StoredFlow reader =
+        StoredFlow.compileBody(
+            "bar 1d; input \"f@1\" as f; output x = %s; output y = c".formatted(x), version);
+
+    assertThat(reader.splitDependentOutputs()).isEmpty();
+    assertThat(new SplitDependentOutputs((_, _) -> input).listOutputs(reader))
+        .containsExactly(expected.split(" "));
+  }
+
+  private record StoredFlow(
+      FlowDefinition definition, Plan plan, List<String> splitDependentOutputs)
+      implements SplitDependentOutputs.Flow {
+    static StoredFlow compileBody(String body, int version) {
+      FlowDefinition definition = createDefinition(body, version);
+      CompiledFlow flow =
+          FlowCompiler.compile(definition, _ -> List.of(), definition.getTreeScorers());
+      return new StoredFlow(flow.definition(), flow.plan(), flow.splitDependentOutputs());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ts_std(c, 9) + ts_cov(c, c, 9) + cs_demean(c) + cs_sum(c) | true
+          cs_slope(c, [c], 1, ridge = 1)                            | true
+          ts_forecast(c, [c], 9, intercept = 0)                     | true
+          cs_mean(c, weight = c)                                    | true
+          cs_mean(c)                                                | false
+          cs_zscore(c)                                              | false
+          ts_beta(c, c, 9)                                          | false
+          panel_forecast(c, [c], 9)                                 | false
+          """)
+  void version6ChangesOnlyTheIdsOfCorrectedStatistics(String expression, boolean isIdKept) {
+    String body = "bar 1d; output x = " + expression;
+
+    assertThat(compileBody(body, 5).getFlowId().equals(compileBody(body, 6).getFlowId()))
+        .isEqualTo(isIdKept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 2", "6, 1"})
+  void onlyVersion6RoundsASubnormalMeanOnce(int version, int expectedUnitCount) {
+    var call =
+        (Node.CrossSection)
+            compileBody("bar 1d; output x = cs_mean(c)", version).getNodes().getLast();
+    var kernel = call.operator().createKernel(call.options(), CrossSectionKernel.Statistic.class);
+    double base = Double.MIN_NORMAL / 2;
+    double[] values = {base, base, base + 4 * Double.MIN_VALUE};
+
+    assertThat(kernel.computeValue(new double[][] {values}, 3))
+        .isEqualTo(base + expectedUnitCount * Double.MIN_VALUE);
+  }
+
   private static Plan compileBody(String body, int version) {
     return FlowCompiler.compile(createDefinition(body, version));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.ReversedAdjustments;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +102,50 @@ class SplitAdjustmentTest {
       })
   void acceptsValuesInTheSameShares(String expression) {
     assertThat(compileOutput(expression).getOutputNames()).containsExactly("x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "price * f",
+        "price / pow(f, 2)",
+        "log(max(trades.price)) + log(f)",
+        "last(trades.price, where = trades.size > 0) / f + first(trades.price, where = trades.size > 0) * f",
+        "size * f * (sum(trades.price * trades.size) / f)",
+        "sum(trades.price * trades.size) / f * (size * f)",
+        "sum(trades.price * trades.size) / size * f"
+      })
+  void refusesContradictoryAdjustments(String expression) {
+    assertThatThrownBy(() -> compileOutput(expression)).hasMessageContaining("contradicts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(trades.price * trades.size) / size / f * (size * f)",
+        "sum(trades.price * trades.price) / pow(f, 2)",
+        "size * f * (sum(trades.price * trades.size) / adjustment_factor(quotes.ask * 2))",
+        "last(trades.price, where = trades.size > 0) * f",
+        "last(if(trades.size > 0, trades.price, null)) * f"
+      })
+  void acceptsConsistentAdjustments(String expression) {
+    assertThat(compileOutput(expression).getOutputNames()).containsExactly("x");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          output x = sum(trades.size) / adjustment_factor(quotes.ask)                  | 1
+          output x = adjustment_factor(quotes.ask) * last(quotes."Bid Price")          | 1
+          output x = sum(trades.size); adjust price [trades.size] by quotes.ask        | 1
+          output x = sum(trades.size); adjust quantity [trades.size] by 1 / quotes.ask | 0
+          output x = last(trades.price); adjust price [trades.price] by quotes.ask     | 0
+          """)
+  void notesAnAdjustmentThatContradictsItsColumnName(String body, int noteCount) {
+    assertThat(ReversedAdjustments.describeAdjustments(TestFlows.compileBody(body)))
+        .hasSize(noteCount);
   }
 
   @Test

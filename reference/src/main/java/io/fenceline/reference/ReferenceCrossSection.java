@@ -43,7 +43,10 @@ final class ReferenceCrossSection {
     Options options = call.options();
     double[] x = ReferenceStatistics.getColumn(members, 0);
     double mean = ReferenceStatistics.computeMean(x);
-    double deviation = ReferenceStatistics.reduceValues("std", x);
+    double deviation =
+        ReferenceStatistics.isNoise(x, options)
+            ? Double.NaN
+            : ReferenceStatistics.reduceValues("std", x);
     String name = call.operator().getName().replaceFirst("^cs_", "");
     return switch (name) {
       case "optimize" ->

@@ -40,7 +40,13 @@ record ReferenceRegression(double intercept, double[] slopes) {
       }
       equations[row][row] += options.getDouble("ridge");
     }
-    double[] slopes = solveEquations(equations);
+    double[] minPivots =
+        IntStream.rangeClosed(1, size)
+            .mapToDouble(column ->
+                ReferenceStatistics.computeMinVariance(
+                    computeMean(index -> rows.get(index)[column], weights), options))
+            .toArray();
+    double[] slopes = solveEquations(equations, minPivots);
     if (slopes == null) {
       return UNDEFINED;
     }
@@ -70,11 +76,13 @@ record ReferenceRegression(double intercept, double[] slopes) {
   }
 
   /** Gauss-Jordan elimination without row exchanges, whose pivots are the Cholesky pivots. */
-  private static double @Nullable [] solveEquations(double[][] equations) {
+  private static double @Nullable [] solveEquations(double[][] equations, double[] minPivots) {
     int size = equations.length;
     double[] diagonal = IntStream.range(0, size).mapToDouble(row -> equations[row][row]).toArray();
     for (int pivot = 0; pivot < size; pivot++) {
-      if (diagonal[pivot] == 0 || equations[pivot][pivot] < MIN_PIVOT_RATIO * diagonal[pivot]) {
+      if (diagonal[pivot] == 0
+          || equations[pivot][pivot]
+              < Math.max(MIN_PIVOT_RATIO * diagonal[pivot], minPivots[pivot])) {
         return null;
       }
       for (int row = 0; row < size; row++) {

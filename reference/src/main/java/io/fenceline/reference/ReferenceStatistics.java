@@ -16,6 +16,10 @@ final class ReferenceStatistics {
   /** Computes the statistic {@code name}, an operator's name without its prefix. */
   static double reduceRows(String name, List<double[]> rows, Options options) {
     double[] x = getColumn(rows, 0);
+    if (IntStream.range(name.equals("beta") ? 1 : 0, rows.getFirst().length)
+        .anyMatch(column -> isNoise(getColumn(rows, column), options))) {
+      return Double.NaN;
+    }
     return switch (name) {
       case "quantile" -> computeQuantile(x, options.getDouble("q"));
       case "mean" ->
@@ -33,6 +37,21 @@ final class ReferenceStatistics {
           computeCovariance(x, getColumn(rows, 1)) / reduceValues("var", getColumn(rows, 1));
       default -> reduceValues(name, x);
     };
+  }
+
+  /** Tells whether a call with {@code options} takes {@code x} as constant but for rounding. */
+  static boolean isNoise(double[] x, Options options) {
+    if (!options.contains("noise_floor")) {
+      return false;
+    }
+    double[] centered = centerValues(x);
+    return computeDotProduct(centered, centered) / x.length
+        < computeMinVariance(computeMean(x), options);
+  }
+
+  static double computeMinVariance(double mean, Options options) {
+    double deviation = Math.max(1e-14 * Math.abs(mean), Math.min(1e-10, 1e-6 * Math.abs(mean)));
+    return options.contains("noise_floor") ? deviation * deviation : 0;
   }
 
   static double reduceValues(String name, double[] x) {

@@ -40,7 +40,9 @@ public final class CalendarCommands {
     private Path file;
 
     void uploadSessions(
-        Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint, @Nullable String timezone, boolean hasHolidays)
+        Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint,
+        @Nullable String timezone,
+        boolean hasHolidays)
         throws IOException {
       try (InputStream input = Files.newInputStream(file)) {
         printStatus(
@@ -49,7 +51,9 @@ public final class CalendarCommands {
                     .getConnection()
                     .upload(
                         endpoint,
-                        CalendarApi.CalendarName.of(name).withTimezone(timezone).withHolidays(hasHolidays),
+                        CalendarApi.CalendarName.of(name)
+                            .withTimezone(timezone)
+                            .withHolidays(hasHolidays),
                         input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1))));
       }
     }
@@ -75,7 +79,8 @@ public final class CalendarCommands {
   public static final class Update extends Upload {
     @Option(
         names = "--holidays",
-        description = "The past dates that the file lacks were scheduled holidays, and no unplanned closures.")
+        description =
+            "The past dates that the file lacks were scheduled holidays, and no unplanned closures.")
     private boolean hasHolidays;
 
     @Override

@@ -30,7 +30,7 @@ class GoldenHashTest {
 
   /**
    * Prints each case's name, flow id and the hash of its window hashes, and the same in language
-   * version 4 if that has another id.
+   * versions 5 and 4 if they have another id than their successor.
    */
   public static void main(String[] arguments) {
     ScalarKernels.installUnlessOptimized();
@@ -41,18 +41,22 @@ class GoldenHashTest {
               FlowSource.load(Conformance.getFlowFile(caseName)), Map.of(), catalog);
       printHashes(caseName, flow.plan(), catalog);
       FlowDefinition current = flow.definition();
-      Plan stored =
-          FlowCompiler.compile(
-              new FlowDefinition(
-                  4,
-                  current.source(),
-                  Map.of(),
-                  current.datasets(),
-                  current.calendars(),
-                  Map.of(),
-                  Map.of()));
-      if (!stored.getFlowId().equals(flow.plan().getFlowId())) {
-        printHashes(caseName + "@4", stored, catalog);
+      ContentHash laterId = flow.plan().getFlowId();
+      for (int version : List.of(5, 4)) {
+        Plan stored =
+            FlowCompiler.compile(
+                new FlowDefinition(
+                    version,
+                    current.source(),
+                    Map.of(),
+                    current.datasets(),
+                    current.calendars(),
+                    Map.of(),
+                    Map.of()));
+        if (!stored.getFlowId().equals(laterId)) {
+          printHashes(caseName + "@" + version, stored, catalog);
+        }
+        laterId = stored.getFlowId();
       }
     }
   }

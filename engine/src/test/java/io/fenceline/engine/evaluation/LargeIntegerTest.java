@@ -93,6 +93,55 @@ class LargeIntegerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mean(-t.size + t.id)",
+        "mean(t.id) - mean(t.size)",
+        "sum(t.id) + -sum(t.size)",
+        "mean(t.id) > 1e16",
+        "last(t.id / 1e6 - t.size / 1e6)",
+        "count(t.price, where = t.id + 5 > 2 * t.size)",
+        "last(t.id / 1e6 - previous(t.size / 1e6, 90s))",
+        "last(t.id / 1e6) + -1 * last(t.size)",
+        "ts_mean(id, 2) - first_release(cs_mean(last(t.size)))",
+        "coalesce(std(t.id), price)",
+        "diff(mean(t.id), 1)",
+        "ts_std(id - 5, 3)",
+        "ts_beta(price, id, 3)",
+        "panel_forecast(price, [id], 3)",
+        "cs_demean(sum(t.id))"
+      })
+  void version6FailsWhereALargeValueCancels(String expression) {
+    Plan plan = compileBody("output x = " + expression, 6);
+    Plan stored = compileBody("output x = " + expression, 5);
+
+    assertThat(evaluateAll(plan, CATALOG).failure()).hasMessageContainingAll("'t.id'", "float64(");
+    assertThat(evaluateAll(plan, createCatalog(0x1p53 - 1)).failure()).isNull();
+    assertThat(evaluateAll(stored, CATALOG).failure()).isNull();
+    assertThat(plan.getFlowId()).isNotEqualTo(stored.getFlowId());
+    String rounding = createText("output x = " + expression).replace("t.id", "float64(t.id)");
+    assertThat(evaluateAll(compileText(rounding, 6), CATALOG).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mean(t.id) + 5",
+        "cs_rank(sum(t.id))",
+        "bar_end() - last(t.id / 1e9)",
+        "sum(t.id * t.price) / sum(t.id) - price",
+        "sum(t.id - t.size) + (id > last(t.size)) + diff(id, 2)",
+        "cs_mean(price, weight = sum(t.id))"
+      })
+  void version6KeepsTheIdOfAFlowWithoutANewCheck(String expression) {
+    Plan plan = compileBody("output x = " + expression, 6);
+    Plan stored = compileBody("output x = " + expression, 5);
+
+    assertThat(plan.getFlowId()).isEqualTo(stored.getFlowId());
+    assertThat(plan.getChecks()).hasSameSizeAs(stored.getChecks());
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"window 1m", "window 3m"})
   void failsAWindowWhoseStateKeepsALargeValue(String window) {
     Plan plan =
@@ -117,6 +166,7 @@ class LargeIntegerTest {
       })
   void acceptsUsesThatNeedNoExactLargeValue(String body) {
     assertThat(evaluateAll(compileBody(body, 5), CATALOG).failure()).isNull();
+    assertThat(evaluateAll(compileBody(body, 6), CATALOG).failure()).isNull();
   }
 
   @Test

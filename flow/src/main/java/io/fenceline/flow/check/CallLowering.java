@@ -9,6 +9,7 @@ import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.operator.ValueType;
@@ -160,7 +161,12 @@ final class CallLowering {
 
   private Term lowerTimeSeries(BoundCall call) {
     call.findArgument("scope").ifPresent(scope -> requireCalendar(scope.position(), "scope"));
-    return createTerm(call, ids -> new Node.TimeSeries(call.getOperator(), ids, call.getOptions()));
+    Options options = correctOptions(call);
+    return createTerm(call, ids -> new Node.TimeSeries(call.getOperator(), ids, options));
+  }
+
+  private Options correctOptions(BoundCall call) {
+    return CorrectionOptions.addOptions(call.getOperator(), call.getOptions(), getVersion());
   }
 
   private Term lowerTableCall(BoundCall call) {
@@ -174,11 +180,12 @@ final class CallLowering {
     call.getOperands().getFirst().requireKeyBoundTerm("y of '%s'".formatted(call.getOperator()));
     List<Term> terms = getTerms(call);
     TypingRule rule = call.getOperator().getTypingRule();
+    Options options = correctOptions(call);
     Term term =
         builder.createTerm(
             deriveTyping(rule, Node.Panel.omitWeight(terms, call.getOptions())),
             terms,
-            ids -> new Node.Panel(call.getOperator(), ids, call.getOptions()));
+            ids -> new Node.Panel(call.getOperator(), ids, options));
     // Before version 4, a batch run could omit the forecasts of keys without a weight.
     return declarations.getVersion().isAtLeast(LanguageVersion.V4)
             && rule == TypingRule.ANY_REGRESSOR

@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.kernel.NoiseFloor;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.operator.FailureOperators;
 import io.fenceline.flow.operator.LanguageVersion;
@@ -22,9 +23,6 @@ import java.util.stream.Stream;
 
 /** Lowers the cross-sectional calls, some of them to several nodes. */
 record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
-  /** A deviation below this fraction of the mean is the rounding of a few operations. */
-  private static final double ROUNDING_ERROR = 1e-14;
-
   Term lowerCall(BoundCall call) {
     List<Term> values = listTerms(call.getOperands());
     if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
@@ -83,11 +81,23 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
         lowering.createElementwise(
             "greatest",
             lowering.createElementwise("*", variance, createNumber(Regression.MIN_PIVOT_RATIO)),
-            createSquare(lowering.createElementwise("*", mean, createNumber(ROUNDING_ERROR))));
+            createSquare(createNoiseFloor(mean)));
     Term isKept =
         lowering.createElementwise(
             ">=", createMean(call, createSquare(deviation), by), minVariance);
     return lowering.createElementwise("*", deviation, isKept);
+  }
+
+  /** Returns the deviation that {@link NoiseFloor} defines for {@code mean}. */
+  private Term createNoiseFloor(Term mean) {
+    Term magnitude = lowering.createElementwise("abs", mean);
+    return lowering.createElementwise(
+        "greatest",
+        lowering.createElementwise("*", magnitude, createNumber(NoiseFloor.ROUNDING_RATIO)),
+        lowering.createElementwise(
+            "least",
+            lowering.createElementwise("*", magnitude, createNumber(NoiseFloor.CANCELLATION_RATIO)),
+            createNumber(NoiseFloor.CANCELLATION_DEVIATION)));
   }
 
   private Term createSquare(Term value) {
@@ -237,6 +247,7 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
       OperatorDefinition operator, List<Term> values, Optional<Term> by, Options options) {
     boolean isTransform = operator.getTypingRule() == TypingRule.KEY_BOUND;
     int valueCount = values.size();
+    Options corrected = CorrectionOptions.addOptions(operator, options, lowering.getVersion());
     return builder.createTerm(
         isTransform
             ? Typing.KEY_BOUND
@@ -248,7 +259,7 @@ record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
                 operator,
                 ids.subList(0, valueCount),
                 by.isPresent() ? OptionalInt.of(ids.getLast()) : OptionalInt.empty(),
-                options));
+                corrected));
   }
 
   /** The code of a pair is typed as a string, so it never leaves its evaluator in a column. */

@@ -95,7 +95,7 @@ public final class FlowChecker {
     }
     return new CompiledFlow(
         definition,
-        FailureChecks.addChecks(plan, declarations::getSchema),
+        FailureChecks.addChecks(plan, declarations::getSchema, version),
         checker.findRestatedLags(),
         SplitRules.listSplitDependent(checker.outputs));
   }

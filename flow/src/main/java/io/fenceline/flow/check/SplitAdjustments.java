@@ -34,6 +34,7 @@ final class SplitAdjustments {
   private final Map<Column, SplitDegree> columnDegrees = new HashMap<>();
   private final Map<ContentHash, Term> declaredFactors = new HashMap<>();
   private final Set<ContentHash> factorHashes = new HashSet<>();
+  private final ColumnUnits units = new ColumnUnits();
 
   SplitAdjustments(CallLowering lowering, Schedule schedule, LanguageVersion version) {
     this.version = version;
@@ -78,7 +79,7 @@ final class SplitAdjustments {
     return column.withBasis(
         dependentNames != null && dependentNames.contains(name)
             ? SplitBasis.of(Kind.UNADJUSTED, SplitDegree.UNKNOWN, 0)
-            : SplitBasis.RECORDED);
+            : SplitBasis.RECORDED.withUnit(units.createUnit(column.input(), name)));
   }
 
   /** Returns {@code result}, to which {@code call} was lowered, with its basis and adjustment. */
@@ -112,7 +113,11 @@ final class SplitAdjustments {
                     + SplitRules.INVARIANT_REMEDY);
       }
     }
-    return result.withBasis(basis);
+    if (basis.kind() == Kind.ADJUSTED && version.isAtLeast(LanguageVersion.V6)) {
+      units.checkAdjustment(call, basis.degree());
+    }
+    return result.withBasis(
+        basis.kind() == Kind.RECORDED ? basis.withUnit(units.deriveUnit(call)) : basis);
   }
 
   /** Returns the basis of a state whose expression is {@code value}. */

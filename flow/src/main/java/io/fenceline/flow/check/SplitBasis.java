@@ -8,8 +8,9 @@ package io.fenceline.flow.check;
  *     #UNKNOWN_AGE} if they have several ages or belong to other keys
  * @param isMixed whether it combines the shares of the window's last bar with those of its own bar.
  *     These are equal at that last bar, so the value is right there and at no earlier bar
+ * @param unit the exponent of each column in a recorded value, for {@link ColumnUnits}
  */
-record SplitBasis(Kind kind, SplitDegree degree, int age, boolean isMixed) {
+record SplitBasis(Kind kind, SplitDegree degree, int age, boolean isMixed, SplitDegree unit) {
   enum Kind {
     /** A constant, a condition, a rank, or the result of {@code split_invariant}. */
     UNITLESS,
@@ -29,6 +30,10 @@ record SplitBasis(Kind kind, SplitDegree degree, int age, boolean isMixed) {
   static final SplitBasis UNITLESS = of(Kind.UNITLESS, SplitDegree.ZERO, 0);
   static final SplitBasis INVARIANT = of(Kind.INVARIANT, SplitDegree.ZERO, 0);
   static final SplitBasis RECORDED = of(Kind.RECORDED, SplitDegree.UNKNOWN, 0);
+
+  private SplitBasis(Kind kind, SplitDegree degree, int age, boolean isMixed) {
+    this(kind, degree, age, isMixed, SplitDegree.UNKNOWN);
+  }
 
   /** Returns the normal form, in which a degree of zero implies a kind without shares. */
   static SplitBasis of(Kind kind, SplitDegree degree, int age) {
@@ -54,6 +59,10 @@ record SplitBasis(Kind kind, SplitDegree degree, int age, boolean isMixed) {
 
   SplitBasis withMixed(boolean newIsMixed) {
     return new SplitBasis(kind, degree, age, newIsMixed);
+  }
+
+  SplitBasis withUnit(SplitDegree newUnit) {
+    return new SplitBasis(kind, degree, age, isMixed, newUnit);
   }
 
   /** Returns the basis of the value that each bar has as the last bar of a window. */

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * combine values in the same shares.
  *
  * <p>The one assumption is that a factor which is applied to a recorded value of its own bar and
- * key adjusts that value. Nothing is assumed about the units of other columns.
+ * key adjusts that value. {@link ColumnUnits} checks that those assumptions agree.
  */
 final class SplitRules {
   static final String INVARIANT_REMEDY =

@@ -34,10 +34,15 @@ public final class CrossSectionKernels {
   }
 
   public static Statistic createMomentStatistic(MomentStatistic statistic) {
+    return createMomentStatistic(statistic, Options.NONE);
+  }
+
+  public static Statistic createMomentStatistic(MomentStatistic statistic, Options options) {
+    boolean hasNoiseFloor = NoiseFloor.isApplied(options);
     return (members, count) -> {
       double[][] state =
           Moments.createState(new Moments(members.length).summarizeSample(members, count));
-      return statistic.computeValues(state, Workspace.createScalar())[0];
+      return statistic.computeValues(state, Workspace.createScalar(), hasNoiseFloor)[0];
     };
   }
 
@@ -66,12 +71,16 @@ public final class CrossSectionKernels {
   }
 
   /** Subtracts the mean, and divides by the standard deviation if {@code isScaled}. */
-  public static Fit createCentering(boolean isScaled) {
+  public static Fit createCentering(boolean isScaled, Options options) {
+    boolean hasNoiseFloor = NoiseFloor.isApplied(options);
     var moments = new Moments(1);
     Workspace workspace = Workspace.createScalar();
     return (members, memberCount) -> {
       double[][] state = Moments.createState(moments.summarizeSample(members, memberCount));
-      double scale = isScaled ? MomentStatistic.DEVIATION.computeValues(state, workspace)[0] : 1;
+      double scale =
+          isScaled
+              ? MomentStatistic.DEVIATION.computeValues(state, workspace, hasNoiseFloor)[0]
+              : 1;
       double meanOffset = moments.computeMeanOffsets(state, 0, workspace)[0];
       double pivot = moments.getPivots(state, 0)[0];
       return (arguments, result, count) -> {

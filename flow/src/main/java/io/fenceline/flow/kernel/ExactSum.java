@@ -137,10 +137,11 @@ public final class ExactSum {
   }
 
   /**
-   * Returns the sum over the positive {@code divisor}, rounded to the nearest 53 bits. It is
-   * infinite if that overflows.
+   * Returns the sum over the positive {@code divisor}, rounded to the nearest double. It is
+   * infinite if that overflows. Without {@code hasExactSubnormals}, a subnormal is first rounded to
+   * 53 bits.
    */
-  public double computeQuotient(int divisor) {
+  public double computeQuotient(int divisor, boolean hasExactSubnormals) {
     if (!propagateCarries()) {
       return 0;
     }
@@ -163,9 +164,24 @@ public final class ExactSum {
       droppedBits |= digits[lower];
     }
     // With its last bit set if any dropped one is, the quotient rounds like the exact one.
-    return Math.scalb(
-        (double) (quotient | ((droppedBits | remainder) == 0 ? 0 : 1)),
-        (firstDigit + index + 1) * DIGIT_BIT_COUNT - shift - EXPONENT_BIAS);
+    quotient |= (droppedBits | remainder) == 0 ? 0 : 1;
+    int exponent = (firstDigit + index + 1) * DIGIT_BIT_COUNT - shift - EXPONENT_BIAS;
+    double value = Math.scalb((double) quotient, exponent);
+    return hasExactSubnormals && Math.abs(value) <= Double.MIN_NORMAL
+        ? roundToSubnormal(quotient, exponent)
+        : value;
+  }
+
+  /** Rounds {@code significand} times 2^{@code exponent} to a multiple of the least double. */
+  private static double roundToSubnormal(long significand, int exponent) {
+    int droppedBitCount = 1 - EXPONENT_BIAS - exponent;
+    long magnitude = Math.abs(significand);
+    long multiple = 0;
+    if (droppedBitCount < Long.SIZE) {
+      long isOdd = magnitude >>> droppedBitCount & 1;
+      multiple = (magnitude + (1L << (droppedBitCount - 1)) - 1 + isOdd) >>> droppedBitCount;
+    }
+    return Math.copySign(Double.longBitsToDouble(multiple), (double) significand);
   }
 
   /** Leaves a sign only in the highest digit, and returns false if the sum is 0. */

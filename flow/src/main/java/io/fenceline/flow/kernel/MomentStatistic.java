@@ -4,6 +4,7 @@ import static io.fenceline.flow.kernel.Lanes.SPECIES;
 import static jdk.incubator.vector.VectorOperators.GT;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
 
 /** The sample statistics that follow from {@link Moments}. */
 public enum MomentStatistic {
@@ -68,5 +69,46 @@ public enum MomentStatistic {
       value.intoArray(values, index);
     }
     return values;
+  }
+
+  /**
+   * With {@code hasNoiseFloor}, the statistic is also null where a variable is below the {@link
+   * NoiseFloor}, except for the first variable of {@link #BETA}.
+   */
+  public double[] computeValues(double[][] state, Workspace workspace, boolean hasNoiseFloor) {
+    double[] values = computeValues(state, workspace);
+    for (int variable = this == BETA ? 1 : 0;
+        hasNoiseFloor && variable < variableCount;
+        variable++) {
+      nullifyNoise(state, variable, values, workspace.getCount());
+    }
+    return values;
+  }
+
+  /** Multiplies the test of {@link NoiseFloor} by n squared. In noise, the pivot is the mean. */
+  private void nullifyNoise(double[][] state, int variable, double[] values, int count) {
+    var moments = new Moments(variableCount);
+    double[] counts = state[0];
+    double[] pivots = moments.getPivots(state, variable);
+    double[] sums = state[moments.getSumIndex(variable)];
+    double[] squares = state[moments.getProductIndex(variable, variable)];
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector n = DoubleVector.fromArray(SPECIES, counts, index);
+      DoubleVector sum = DoubleVector.fromArray(SPECIES, sums, index);
+      DoubleVector variance =
+          DoubleVector.fromArray(SPECIES, squares, index).mul(n).sub(sum.mul(sum));
+      DoubleVector mean = DoubleVector.fromArray(SPECIES, pivots, index).mul(n);
+      DoubleVector rounding = mean.mul(NoiseFloor.ROUNDING_RATIO);
+      DoubleVector cancellation = mean.mul(NoiseFloor.CANCELLATION_RATIO);
+      DoubleVector deviation = n.mul(NoiseFloor.CANCELLATION_DEVIATION);
+      VectorMask<Double> isNoise =
+          variance
+              .lt(deviation.mul(deviation))
+              .and(variance.lt(cancellation.mul(cancellation)))
+              .or(variance.lt(rounding.mul(rounding)));
+      DoubleVector.fromArray(SPECIES, values, index)
+          .blend(Double.NaN, isNoise)
+          .intoArray(values, index);
+    }
   }
 }

@@ -15,9 +15,12 @@ public final class Regression {
   public static final double MIN_PIVOT_RATIO = 1e-10;
 
   /** The options of a fit. */
-  public record Model(boolean hasIntercept, double ridge) {
+  public record Model(boolean hasIntercept, double ridge, boolean hasNoiseFloor) {
     public static Model of(Options options) {
-      return new Model(options.getInt("intercept") != 0, options.getDouble("ridge"));
+      return new Model(
+          options.getInt("intercept") != 0,
+          options.getDouble("ridge"),
+          NoiseFloor.isApplied(options));
     }
   }
 
@@ -59,16 +62,17 @@ public final class Regression {
       Rows.subtractValue(diagonal, -model.ridge, count);
       double[] pivots = workspace.copyRow(diagonal);
       subtractDotProducts(pivots, factor[row], factor[row], row);
-      nullifySingularPivots(pivots, diagonal);
+      nullifySingularPivots(pivots, diagonal, means[row + 1]);
       Rows.computeSquareRoots(pivots, pivots, count);
       factor[row][row] = pivots;
     }
     return factor;
   }
 
-  private void nullifySingularPivots(double[] pivots, double[] diagonal) {
+  private void nullifySingularPivots(double[] pivots, double[] diagonal, double[] regressorMeans) {
     for (int index = 0; index < count; index++) {
-      if (!(diagonal[index] > 0 && pivots[index] >= MIN_PIVOT_RATIO * diagonal[index])) {
+      if (!(diagonal[index] > 0 && pivots[index] >= MIN_PIVOT_RATIO * diagonal[index])
+          || (model.hasNoiseFloor && NoiseFloor.isNoise(pivots[index], regressorMeans[index]))) {
         pivots[index] = Double.NaN;
       }
     }

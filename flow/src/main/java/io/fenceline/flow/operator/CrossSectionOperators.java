@@ -19,7 +19,7 @@ final class CrossSectionOperators {
       OperatorDefinition.buildAll(
           defineStatistic("cs_sum", "The sum.", "x")
               .since(LanguageVersion.V5)
-              .kernel(_ -> new SumKernel(false)),
+              .kernel(options -> new SumKernel(false, options)),
           defineStatistic(
                   "cs_mean",
                   "The mean. With a weight, that of the members whose weight is positive.",
@@ -28,7 +28,7 @@ final class CrossSectionOperators {
               .kernel(options ->
                   options.contains("weight")
                       ? WeightedRegressions.createMean()
-                      : new SumKernel(true))
+                      : new SumKernel(true, options))
               .parameters(Parameter.WEIGHT),
           defineStatistic("cs_median", "The quantile 0.5.", "x")
               .since(LanguageVersion.V5)
@@ -54,7 +54,8 @@ final class CrossSectionOperators {
                   "x",
                   "y")
               .since(LanguageVersion.V2)
-              .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.CORRELATION)),
+              .kernel(options ->
+                  CrossSectionKernels.createMomentStatistic(MomentStatistic.CORRELATION, options)),
           defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
               .kernel(SlopeKernel::of)
               .parameters(Parameter.REGRESSORS, Parameter.listPosition("i", 1))
@@ -68,9 +69,9 @@ final class CrossSectionOperators {
               .parameters(
                   Parameter.REGRESSORS, Parameter.RIDGE, Parameter.WEIGHT, Parameter.FIXED_EFFECTS),
           defineTransform("cs_demean", "x - mean.", "x")
-              .kernel(_ -> CrossSectionKernels.createCentering(false)),
+              .kernel(options -> CrossSectionKernels.createCentering(false, options)),
           defineTransform("cs_zscore", "(x - mean) / standard deviation.", "x")
-              .kernel(_ -> CrossSectionKernels.createCentering(true)),
+              .kernel(options -> CrossSectionKernels.createCentering(true, options)),
           defineTransform(
                   "cs_rank", "The average rank (from 1), divided by the number of members.", "x")
               .kernel(_ -> new RankKernel()),

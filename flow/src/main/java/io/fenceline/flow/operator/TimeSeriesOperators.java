@@ -1,6 +1,7 @@
 package io.fenceline.flow.operator;
 
 import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.NoiseFloor;
 import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.ExponentialDecayKernel;
@@ -45,13 +46,13 @@ final class TimeSeriesOperators {
                   "The sample skewness, corrected for bias; null below 3 observations, or if x is constant.",
                   "x")
               .since(LanguageVersion.V3)
-              .kernel(_ -> new ShapeKernel(false)),
+              .kernel(options -> new ShapeKernel(false, NoiseFloor.isApplied(options))),
           defineRolling(
                   "ts_kurtosis",
                   "The sample excess kurtosis, corrected for bias; null below 4 observations, or if x is constant.",
                   "x")
               .since(LanguageVersion.V3)
-              .kernel(_ -> new ShapeKernel(true)),
+              .kernel(options -> new ShapeKernel(true, NoiseFloor.isApplied(options))),
           defineRolling(
                   "ts_cov",
                   "The sample covariance; null below 2 observations, exactly 0 if x or y is constant.",
@@ -64,9 +65,9 @@ final class TimeSeriesOperators {
                   "x",
                   "y")
               .since(LanguageVersion.V2)
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.CORRELATION)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.CORRELATION, options)),
           defineRolling("ts_beta", "cov(y, x) / var(x); null if x is constant.", "y", "x")
-              .kernel(_ -> MomentKernel.forStatistic(MomentStatistic.BETA)),
+              .kernel(options -> MomentKernel.forStatistic(MomentStatistic.BETA, options)),
           defineRolling(
                   "ts_quantile", "The quantile q, from 0 to 1, with linear interpolation.", "x")
               .kernel(options -> new QuantileKernel(new Quantile(options.getDouble("q"))))

@@ -7,6 +7,7 @@ import io.fenceline.flow.operator.FailureOperators;
 import io.fenceline.flow.operator.OperatorDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -85,7 +86,7 @@ final class IntegerUses {
         : Use.APPROXIMATE;
   }
 
-  private static Use classifyOperand(RecordExpression.Elementwise call, int index) {
+  static Use classifyOperand(RecordExpression.Elementwise call, int index) {
     return classifyOperand(
         call.operator(),
         index,
@@ -94,7 +95,7 @@ final class IntegerUses {
                 each -> each instanceof RecordExpression.Constant(double value) && isSmall(value)));
   }
 
-  private static boolean isSmall(double value) {
+  static boolean isSmall(double value) {
     return Double.isNaN(value) || Math.abs(value) < ValueColumn.EXACT_INTEGER_LIMIT;
   }
 
@@ -136,18 +137,24 @@ final class IntegerUses {
         .contains(new Schema.Column(column.name(), ColumnType.INT64));
   }
 
+  /** Finds the flag of an expression whose large values are all those of int64 columns. */
+  Optional<RecordFlag> findFlag(RecordExpression expression, Input input) {
+    return Optional.ofNullable(findIntegerColumns(expression, input))
+        .filter(columns -> !columns.isEmpty())
+        .map(columns ->
+            new RecordFlag(
+                new RecordExpression.Elementwise(FailureOperators.ROUNDED, List.of(expression)),
+                String.join(" or ", columns)));
+  }
+
   /**
    * Lists the flags of the exact operands in {@code expression}. With {@code isExact}, it is one
    * itself.
    */
   List<RecordFlag> listFlags(RecordExpression expression, Input input, boolean isExact) {
-    List<String> columns = isExact ? findIntegerColumns(expression, input) : null;
-    if (columns != null && !columns.isEmpty()) {
-      var flag = new RecordExpression.Elementwise(FailureOperators.ROUNDED, List.of(expression));
-      return Stream.concat(
-              Stream.of(new RecordFlag(flag, String.join(" or ", columns))),
-              listFlags(expression, input, false).stream())
-          .toList();
+    Optional<RecordFlag> ownFlag = isExact ? findFlag(expression, input) : Optional.empty();
+    if (ownFlag.isPresent()) {
+      return Stream.concat(ownFlag.stream(), listFlags(expression, input, false).stream()).toList();
     }
     return switch (expression) {
       case RecordExpression.Elementwise call ->
@@ -176,7 +183,7 @@ final class IntegerUses {
         use == Use.EXACT || (use == Use.UNCHANGED && isResultExact));
   }
 
-  private static List<RecordFlag> mapFlags(
+  static List<RecordFlag> mapFlags(
       List<RecordFlag> flags, UnaryOperator<RecordExpression> mapping) {
     return flags.stream()
         .map(flag -> new RecordFlag(mapping.apply(flag.expression), flag.columns))

@@ -2,23 +2,26 @@ package io.fenceline.flow.plan;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.flow.operator.FailureOperators;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.Typing;
+import io.fenceline.flow.plan.IntegerCancellations.Effect;
 import io.fenceline.flow.plan.IntegerUses.RecordFlag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a window fail if its lookback has a rounded int64 that the flow needs exactly ({@link
- * IntegerUses}), or a model version with another number of features.
+ * IntegerUses}, {@link IntegerCancellations}), or a model version with another number of features.
  *
  * <p>It checks each source once for all its readers and keys, up to the greatest age that they
  * read. Such failures are rare, so the cost must not grow with the flow.
@@ -29,8 +32,20 @@ final class LookbackChecks {
       return new Source(
           flag,
           ErrorCode.LIMIT_EXCEEDED,
-          "The int64 column %s has a value of magnitude 2^53 or more, which a flow's float64 numbers cannot hold exactly, and the flow publishes, compares, ranks, subtracts or groups by it. Import an identifier with --type COLUMN=string, or write float64(DATASET.COLUMN) to accept the rounding"
+          "The int64 column %s has a value or sum of magnitude 2^53 or more, which a flow's float64 numbers cannot hold exactly, and the flow publishes, compares, ranks, subtracts or groups by it, or takes its deviation. Import an identifier with --type COLUMN=string, or write float64(DATASET.COLUMN) to accept the rounding"
               .formatted(columns));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Source source
+          && flag.getHash().equals(source.flag.getHash())
+          && message.equals(source.message);
+    }
+
+    @Override
+    public int hashCode() {
+      return flag.getHash().hashCode();
     }
 
     Source withFlag(Term newFlag) {
@@ -38,32 +53,43 @@ final class LookbackChecks {
     }
   }
 
-  /** The greatest age of each source in a node's value: unchanged, or needed exactly. */
-  private record Ages(Map<Source, Integer> unchanged, Map<Source, Integer> exact) {
+  /** The greatest age of each source in a node's value: unchanged, derived, or needed exactly. */
+  private record Ages(
+      Map<Source, Integer> unchanged, Map<Source, Integer> derived, Map<Source, Integer> exact) {
     Ages() {
-      this(new LinkedHashMap<>(), new LinkedHashMap<>());
+      this(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
     }
   }
 
   private final Plan plan;
   private final IntegerUses integerUses;
+  private final boolean checksCancellations;
   private final PlanBuilder builder;
   private final FlagTerms terms;
   private final List<Ages> nodes = new ArrayList<>();
   private final Map<Source, Integer> checkedAges = new LinkedHashMap<>();
 
-  private LookbackChecks(Plan plan, IntegerUses integerUses) {
+  private LookbackChecks(Plan plan, IntegerUses integerUses, boolean checksCancellations) {
     this.plan = plan;
     this.integerUses = integerUses;
+    this.checksCancellations = checksCancellations;
     builder = new PlanBuilder(plan.getSchedule());
     terms = new FlagTerms(builder);
+    deriveCheckedAges();
   }
 
-  static Plan addChecks(Plan plan, IntegerUses integerUses) {
-    return new LookbackChecks(plan, integerUses).buildPlan();
+  /** A flow to which version 6 adds a check gets a new id, so it reuses no unchecked window. */
+  static Plan addChecks(Plan plan, IntegerUses integerUses, LanguageVersion version) {
+    var checks = new LookbackChecks(plan, integerUses, version.isAtLeast(LanguageVersion.V6));
+    boolean hasNewCheck =
+        checks.checksCancellations
+            && !checks.checkedAges.isEmpty()
+            && !checks.checkedAges.equals(new LookbackChecks(plan, integerUses, false).checkedAges);
+    return checks.buildPlan(
+        hasNewCheck ? plan.getHeader().withVersionedId(LanguageVersion.V6) : plan.getHeader());
   }
 
-  private Plan buildPlan() {
+  private void deriveCheckedAges() {
     plan.getNodes().forEach(node -> nodes.add(deriveAges(node, nodes.size())));
     for (int id :
         Stream.concat(plan.getOutputs().stream().map(Output::node), plan.getRowKeyIds().stream())
@@ -72,6 +98,9 @@ final class LookbackChecks {
       addAges(checkedAges, nodes.get(id).exact, 0);
     }
     plan.getFilter().ifPresent(id -> addAges(checkedAges, nodes.get(id).exact, 0));
+  }
+
+  private Plan buildPlan(Plan.Header header) {
     if (checkedAges.isEmpty()) {
       return plan;
     }
@@ -81,12 +110,16 @@ final class LookbackChecks {
             terms.toMask(terms.extend(source.flag, age, Scope.ALL)),
             source.errorCode,
             source.message));
-    return builder.buildFragment(plan.getHeader(), 0);
+    return builder.buildFragment(header, 0);
   }
 
   private Ages deriveAges(Node node, int id) {
     if (node instanceof Node.Aggregate aggregate) {
-      return deriveAggregateAges(aggregate, plan.getTerm(id), integerUses);
+      Ages ages = deriveAggregateAges(aggregate, plan.getTerm(id), integerUses);
+      if (checksCancellations) {
+        addCancellations(ages, aggregate, plan.getTerm(id));
+      }
+      return ages;
     }
     var ages = new Ages();
     if (node instanceof Node.Predict call) {
@@ -106,6 +139,14 @@ final class LookbackChecks {
         case EXACT -> addAges(ages.exact, argument.unchanged, reach);
         case APPROXIMATE -> {}
       }
+      if (!argument.derived.isEmpty()) {
+        IntPredicate isDerived = argumentId -> !nodes.get(argumentId).derived.isEmpty();
+        addDerivedAges(
+            ages,
+            IntegerCancellations.classifyArgument(plan, node, index, isDerived),
+            argument.derived,
+            reach);
+      }
     }
     if (node instanceof Node.State) {
       Map<Source, Integer> stepAges =
@@ -121,7 +162,10 @@ final class LookbackChecks {
     }
     UnaryOperator<Term> mapper =
         node.countsSessions() ? flag -> terms.extendOverReach(flag, node) : terms::toFirstRelease;
-    return new Ages(mapFlags(ages.unchanged, mapper), mapFlags(ages.exact, mapper));
+    return new Ages(
+        mapFlags(ages.unchanged, mapper),
+        mapFlags(ages.derived, mapper),
+        mapFlags(ages.exact, mapper));
   }
 
   /** Whether a version fails does not depend on the features' values, so this scores one row. */
@@ -161,6 +205,38 @@ final class LookbackChecks {
           0);
     }
     return ages;
+  }
+
+  private void addCancellations(Ages ages, Node.Aggregate aggregate, Term term) {
+    RecordExpression where = aggregate.where();
+    if (where != null) {
+      IntegerCancellations.listFlags(integerUses, where, aggregate.input())
+          .cancelled()
+          .forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, null), 0));
+    }
+    var flags = IntegerCancellations.listFlags(integerUses, aggregate.value(), aggregate.input());
+    flags.cancelled().forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, where), 0));
+    Effect effect = IntegerCancellations.classifyStatistic(aggregate.operator());
+    // Testing the aggregate's own result needs no second pass over the records.
+    boolean isResultTested =
+        effect == Effect.CARRIED
+            && integerUses.findFlag(aggregate.value(), aggregate.input()).isPresent();
+    for (RecordFlag flag : flags.derived()) {
+      Source source =
+          isResultTested
+              ? Source.ofIntegers(terms.apply(FailureOperators.ROUNDED, term), flag.columns())
+              : aggregateFlag(aggregate, flag, where);
+      addDerivedAges(ages, effect, Map.of(source, 0), 0);
+    }
+  }
+
+  private static void addDerivedAges(
+      Ages ages, Effect effect, Map<Source, Integer> derived, int reach) {
+    switch (effect) {
+      case CARRIED -> addAges(ages.derived, derived, reach);
+      case CANCELLED -> addAges(ages.exact, derived, reach);
+      case NONE -> {}
+    }
   }
 
   /** Returns a source that is set if {@code flag} is for any record that the aggregate reads. */

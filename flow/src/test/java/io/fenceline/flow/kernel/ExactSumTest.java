@@ -2,6 +2,7 @@ package io.fenceline.flow.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.flow.operator.Options;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
@@ -15,7 +16,16 @@ class ExactSumTest {
   private static final MathContext CONTEXT = new MathContext(1_500);
 
   @ParameterizedTest
-  @CsvSource({"-3, 3", "-70, 0", "-1000, 1000", "1010, 1023", "-960, -940", "52, 54"})
+  @CsvSource({
+    "-3, 3",
+    "-70, 0",
+    "-1000, 1000",
+    "1010, 1023",
+    "-960, -940",
+    "52, 54",
+    "-1024, -1021",
+    "-1074, -1068"
+  })
   void roundsTheExactSumAndMeanAfterAnyReplacements(int minExponent, int maxExponent) {
     var random = new SplittableRandom(minExponent);
     var sum = new ExactSum();
@@ -42,11 +52,11 @@ class ExactSumTest {
   void roundsATieToEvenUnlessAFarSmallerValueBreaksIt() {
     var sum = new ExactSum();
     sum.setValues(new double[] {-1, -0x1p-53}, 2);
-    assertThat(sum.computeQuotient(1)).isEqualTo(-1);
+    assertThat(sum.computeQuotient(1, true)).isEqualTo(-1);
 
     sum.replaceValue(Double.NaN, -Double.MIN_VALUE);
 
-    assertThat(sum.computeQuotient(1)).isEqualTo(Math.nextDown(-1.0));
+    assertThat(sum.computeQuotient(1, true)).isEqualTo(Math.nextDown(-1.0));
   }
 
   @Test
@@ -55,7 +65,8 @@ class ExactSumTest {
       double[] values = new double[48];
       Arrays.fill(values, value);
 
-      assertThat(new SumKernel(true).computeValue(new double[][] {values}, 43)).isEqualTo(value);
+      assertThat(new SumKernel(true, Options.NONE).computeValue(new double[][] {values}, 43))
+          .isEqualTo(value);
     }
   }
 
@@ -69,8 +80,8 @@ class ExactSumTest {
         Arrays.stream(members).mapToObj(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
     int divisor = Math.max(1, members.length);
     assertThat(sum.getCount()).isEqualTo(members.length);
-    assertThat(sum.computeQuotient(1)).isEqualTo(expected.doubleValue());
-    assertThat(sum.computeQuotient(divisor))
+    assertThat(sum.computeQuotient(1, true)).isEqualTo(expected.doubleValue());
+    assertThat(sum.computeQuotient(divisor, true))
         .isEqualTo(expected.divide(BigDecimal.valueOf(divisor), CONTEXT).doubleValue());
   }
 }

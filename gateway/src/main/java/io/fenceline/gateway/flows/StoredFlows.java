@@ -13,6 +13,7 @@ import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.RestatedLags;
+import io.fenceline.flow.SplitDependentOutputs;
 import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -39,7 +40,8 @@ public final class StoredFlows {
   public static final int BYTES_PER_NODE = 1_000;
 
   public record StoredFlow(
-      FlowDefinition definition, Plan plan, long keyCount, List<String> splitDependentOutputs) {
+      FlowDefinition definition, Plan plan, long keyCount, List<String> splitDependentOutputs)
+      implements SplitDependentOutputs.Flow {
     /** Returns 1 if it reads only datasets, and otherwise one more than its highest input. */
     public int getLevel() {
       return 1
@@ -124,6 +126,10 @@ public final class StoredFlows {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     String calendarName = BoundFlow.getCalendarName(flow.definition(), plan);
+    List<String> splitDependentOutputs =
+        new SplitDependentOutputs(
+                (input, flowId) -> getFlow(input.reference(), input.runId(), flowId))
+            .listOutputs(flow);
     return new DatasetBinding(
         plan.getFlowId(),
         Upstream.createSchema(plan.getOutputNames()),
@@ -143,7 +149,7 @@ public final class StoredFlows {
             flow.definition().listSourceDatasets(),
             plan.hasStates() ? plan.getStartTime().orElseThrow() : null,
             schedule.hasScheduledWeeks(),
-            flow.splitDependentOutputs().isEmpty() ? null : flow.splitDependentOutputs()));
+            splitDependentOutputs.isEmpty() ? null : splitDependentOutputs));
   }
 
   private static long findEffectiveTime(FlowAliases.Move move, Schedule schedule) {

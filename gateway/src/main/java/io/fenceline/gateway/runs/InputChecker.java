@@ -8,6 +8,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.UpstreamBinding;
+import io.fenceline.flow.plan.ReversedAdjustments;
 import io.fenceline.flow.plan.SingularRegressions;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
@@ -65,6 +66,7 @@ public final class InputChecker {
   /** Notes the expressions that can have no value. */
   void noteNullExpressions(boolean readsOneSnapshot) {
     notes.addAll(SingularRegressions.describeRegressions(flow.plan()));
+    notes.addAll(ReversedAdjustments.describeAdjustments(flow.plan()));
     runCheck(() ->
         notes.addAll(new KeyChecker(flow, inputTimes, readsOneSnapshot).describeMissingKeys()));
   }

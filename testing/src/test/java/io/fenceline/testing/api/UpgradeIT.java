@@ -66,19 +66,22 @@ class UpgradeIT {
       List<Run> releasedRuns = listSnapshotRuns(cluster);
       // The sixth has recomputed the evicted rows of the fifth.
       assertThat(releasedRuns).hasSize(hasLanguageVersion5(release) ? 6 : 4);
-      assertResubmissionsKeepIdsAndHashes(cluster, releasedRuns, hasLanguageVersion5(release));
+      assertResubmissionsKeepIdsAndHashes(
+          cluster, releasedRuns, hasLanguageVersion5(release), false);
       cluster.runCli("cluster", "upgrade", "--dir", cluster.getDirectory().path()).requireOutput();
-      assertResubmissionsKeepIdsAndHashes(cluster, releasedRuns, hasLanguageVersion5(release));
+      assertResubmissionsKeepIdsAndHashes(
+          cluster, releasedRuns, hasLanguageVersion5(release), true);
       assertRepeatedBatchGetsFirstResponse(cluster);
       continueFeedAndStream(cluster);
       // The seventh is the evicted flow, or else the resubmission of the flow with cs_mean.
-      assertRecomputationsAgree(cluster, _ -> true, 7);
+      // The eighth is that flow in language version 6.
+      assertRecomputationsAgree(cluster, _ -> true, 8);
 
       cluster.runCli("dataset", "compact", "prices").requireOutput();
       cluster.killAllNodes();
       cluster.startAllNodes();
       assertRecordedData(cluster);
-      assertRecomputationsAgree(cluster, _ -> true, 7);
+      assertRecomputationsAgree(cluster, _ -> true, 8);
     }
   }
 
@@ -315,7 +318,7 @@ class UpgradeIT {
    * Compiles each flow's source again. None has a null condition, a correlation or a long session.
    */
   private static void assertResubmissionsKeepIdsAndHashes(
-      TestCluster cluster, List<Run> runs, boolean hasLanguageVersion5) {
+      TestCluster cluster, List<Run> runs, boolean hasLanguageVersion5, boolean isUpgraded) {
     FencelineClient client = cluster.getClient();
     for (Run run : runs) {
       RunApi.RunFlow flow =
@@ -326,11 +329,13 @@ class UpgradeIT {
 
       Run repeat = client.runFlow(request.setRecompute(true).build());
 
-      if (!hasLanguageVersion5 && flow.flow().text().contains("cs_mean")) {
-        assertThat(repeat.flowId()).as(run.flowName()).isNotEqualTo(run.flowId());
+      boolean hasMean = flow.flow().text().contains("cs_mean");
+      assertThat(repeat.flowId().equals(run.flowId()))
+          .as(run.flowName())
+          .isEqualTo(!hasMean || (hasLanguageVersion5 && !isUpgraded));
+      if (hasMean && !hasLanguageVersion5) {
         assertOnlyMeansDiffer(cluster, repeat, run);
       } else {
-        assertThat(repeat.flowId()).as(run.flowName()).isEqualTo(run.flowId());
         assertThat(client.readHashes(repeat.runId())).isEqualTo(client.readHashes(run.runId()));
       }
     }

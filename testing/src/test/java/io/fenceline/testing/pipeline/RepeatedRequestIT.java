@@ -9,8 +9,8 @@ import io.fenceline.client.extensions.ExtensionApi.AddModelRequest;
 import io.fenceline.client.extensions.ExtensionApi.ModelVersion;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
-import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,7 +100,8 @@ class RepeatedRequestIT {
     ModelVersion expected = client.addModel(request.withIdempotencyKey("first"), writeModel(1));
     client.addModel(request, writeModel(2));
 
-    assertThat(client.addModel(request.withIdempotencyKey("first"), writeModel(1))).isEqualTo(expected);
+    assertThat(client.addModel(request.withIdempotencyKey("first"), writeModel(1)))
+        .isEqualTo(expected);
     assertThat(client.getDataset("repeated").rowCount()).isEqualTo(2);
     assertThatThrownBy(() -> client.addModel(request.withIdempotencyKey("first"), writeModel(2)))
         .hasMessageContaining("use a new key");
@@ -117,7 +118,8 @@ class RepeatedRequestIT {
     try {
       Thread.ofVirtual().start(version);
       // A dataset can be closed once it exists and no producer has a lease.
-      Pipelines.waitUntil(() -> catchThrowable(() -> client.closeDataset("stalled", false)) == null);
+      Pipelines.waitUntil(
+          () -> catchThrowable(() -> client.closeDataset("stalled", false)) == null);
     } finally {
       store.resume();
     }
@@ -136,8 +138,8 @@ class RepeatedRequestIT {
 
   private static Path writeModel(int score) {
     return cluster.writeFile(
-            "model.txt",
-            "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\nTree=0\nsplit_feature=0\nthreshold=0.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 %d\n\nend of trees\n"
-                .formatted(score));
+        "model.txt",
+        "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\nTree=0\nsplit_feature=0\nthreshold=0.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 %d\n\nend of trees\n"
+            .formatted(score));
   }
 }

@@ -69,7 +69,7 @@ public final class KernelWarmUp {
             new ForwardFillKernel(),
             new ExponentialDecayKernel(1),
             new LinearDecayKernel(1),
-            new ShapeKernel(true),
+            new ShapeKernel(true, true),
             new ExtremeAgeKernel(1));
     List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
     MomentKernel moments = MomentKernel.forStatistic(MomentStatistic.VARIANCE);
@@ -99,7 +99,7 @@ public final class KernelWarmUp {
     double[][] variables = {descending, descending};
     var regression =
         new Regression(
-            new Regression.Model(true, 0),
+            new Regression.Model(true, 0, true),
             new Moments(2),
             Moments.createState(new Moments(2).summarizeSample(variables, WIDTH)),
             workspace);
@@ -124,7 +124,10 @@ public final class KernelWarmUp {
       exactSum.setValues(state[0], WIDTH);
       MomentStatistic statistic = statistics.get(round % statistics.size());
       lookback.applyMinCount(
-          statistic.computeValues(state, workspace), row, state[0], Lanes.MAX_COUNT - round % 2);
+          statistic.computeValues(state, workspace, round % 5 > 0),
+          row,
+          state[0],
+          Lanes.MAX_COUNT - round % 2);
       Rows.divideRows(row, row, state[0], WIDTH - round % 2);
       single.summarizeSample(variables, 2 + round % (WIDTH - 2));
       regression.predictFromFirstSample(variables, state[0], WIDTH - round % 2);

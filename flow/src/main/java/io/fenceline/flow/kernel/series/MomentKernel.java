@@ -2,6 +2,7 @@ package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
+import io.fenceline.flow.kernel.NoiseFloor;
 import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.operator.Options;
@@ -14,10 +15,15 @@ public abstract class MomentKernel implements ReductionKernel {
   private MomentKernel() {}
 
   public static MomentKernel forStatistic(MomentStatistic statistic) {
+    return forStatistic(statistic, Options.NONE);
+  }
+
+  public static MomentKernel forStatistic(MomentStatistic statistic, Options options) {
+    boolean hasNoiseFloor = NoiseFloor.isApplied(options);
     return new MomentKernel() {
       @Override
       public double[] computeValues(double[][] state, History history, Workspace workspace) {
-        return statistic.computeValues(state, workspace);
+        return statistic.computeValues(state, workspace, hasNoiseFloor);
       }
     };
   }

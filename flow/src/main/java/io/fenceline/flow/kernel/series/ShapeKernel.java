@@ -2,6 +2,7 @@ package io.fenceline.flow.kernel.series;
 
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
+import io.fenceline.flow.kernel.NoiseFloor;
 import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorMask;
@@ -18,8 +19,10 @@ public final class ShapeKernel implements ReductionKernel {
   private static final double MIN_SQUARE_SUM = 1e-140;
 
   private final boolean isKurtosis;
+  private final boolean hasNoiseFloor;
 
-  public ShapeKernel(boolean isKurtosis) {
+  public ShapeKernel(boolean isKurtosis, boolean hasNoiseFloor) {
+    this.hasNoiseFloor = hasNoiseFloor;
     this.isKurtosis = isKurtosis;
   }
 
@@ -96,7 +99,7 @@ public final class ShapeKernel implements ReductionKernel {
 
   @Override
   public PartMerger createTileMerger() {
-    return TileMergers.createCopy(ShapeKernel.class, isKurtosis);
+    return TileMergers.createCopy(ShapeKernel.class, isKurtosis, hasNoiseFloor);
   }
 
   @Override
@@ -113,6 +116,7 @@ public final class ShapeKernel implements ReductionKernel {
       boolean isDefined =
           n >= (isKurtosis ? 4 : 3)
               && squares >= MIN_SQUARE_SUM
+              && !(hasNoiseFloor && NoiseFloor.isNoise(squares / n, state[1][index]))
               && fourths < Double.POSITIVE_INFINITY
               && squares * squares < Double.POSITIVE_INFINITY;
       values[index] =
