@@ -522,7 +522,8 @@ class Load:
             for run_id, _ in client.submit_runs(flow, end - 80 * SECOND, end, **options):
                 set_quota(1)
                 try:
-                    client.read_expired_run()
+                    # A pin counts toward the quota.
+                    client.read_expired_run(can_pin=False)
                     client.api.send_request(f"runs/{run_id}", wait_millis=2000)
                 finally:
                     set_quota(10**12)

@@ -238,7 +238,7 @@ class Analyst:
             ],
         )
 
-    def read_expired_run(self) -> None:
+    def read_expired_run(self, can_pin: bool = True) -> None:
         """Reads the oldest run whose retention has ended, which recomputes its evicted windows."""
         if not self.expiring_runs or self.expiring_runs[0][0] > time.monotonic():
             return
@@ -248,7 +248,7 @@ class Analyst:
                 self.follow_source(run_id, flow, None, 30)
             case "lookup":
                 self.look_up_latest(run_id, flow)
-            case "pin":
+            case "pin" if can_pin:
                 self.api.send_request(f"runs/{run_id}/pin", {}, timeout=50)
         self.read_results(run_id, flow, is_complete=True)
         self.history.write_event("expired_read", run_id=run_id)

@@ -94,8 +94,12 @@ public final class Evaluator implements AutoCloseable {
     return assembler.assembleResult(window);
   }
 
-  /** Returns the keys that the statement {@code key} merges into one row of {@code window}. */
+  /**
+   * Returns the keys that the statement {@code key} merges into one row of {@code window}. The
+   * cursor stays at its last copy, and no further window can be evaluated.
+   */
   public List<String> listGroupKeys(long window, String group) {
+    cursor.setNewerStates(null);
     graph.advanceTo(plan.getSchedule().getLastBarOfWindow(window));
     return assembler.listGroupKeys(group);
   }

@@ -141,6 +141,29 @@ class CalendarRecomputationIT {
     assertThat(cluster.runCli(explain).requireOutput()).isEqualTo(explanation);
   }
 
+  @Test
+  void explainsAGroupWithAStateInWindowsOfSeveralBars() {
+    Run run =
+        pipelines.runFlow(
+            """
+            input futures
+            bar 1h
+            window 1d
+            start 2024-01-01
+            let root = key_part(1)
+            key root
+            state total = coalesce(prior(total), 0) + coalesce(sum(futures.price), 0)
+            output volume = cs_sum(total, by = root)
+            """);
+
+    for (int day = 3; day <= 6; day++) {
+      Object[] explain = {
+        "results", "explain", run.runId(), "--key=ES", "--window=2024-01-0" + day
+      };
+      assertThat(cluster.runCli(explain).requireOutput()).contains("ES:H");
+    }
+  }
+
   private static Run runThrough(String text, int day) {
     return client.runFlow(
         RunRequest.builder(text)
