@@ -169,7 +169,7 @@ public final class DatasetApi {
   public static final Endpoint<CloseRequest, Dataset> CLOSE_DATASET =
       Endpoint.post(
           "/v1/datasets/{dataset}/close",
-          Permission.FEED,
+          Permission.IMPORT,
           "Stop a live dataset's frontier",
           CloseRequest.class,
           Dataset.class);

@@ -10,7 +10,7 @@ public enum Permission {
   READ,
   /** Submit runs, start streams, and control one's own runs. */
   RUN,
-  /** Import history, seal snapshots, and add calendars and models. */
+  /** Import history, seal snapshots, close datasets, and add calendars and models. */
   IMPORT,
   /** Open datasets and append to them live. */
   FEED,

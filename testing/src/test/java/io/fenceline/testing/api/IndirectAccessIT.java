@@ -77,6 +77,16 @@ class IndirectAccessIT {
   }
 
   @Test
+  void analystClosesTheDatasetThatAnOwnStreamOpened() {
+    runCliAs(bob, "import", "streamed", writeRows(1)).requireOutput();
+    runCliAs(bob, "live", "start", writeLiveFlow("streamed")).requireOutput();
+
+    runCliAs(bob, "dataset", "close", "streamed", "--stop-streams").requireOutput();
+
+    assertThat(cluster.getClient().getDataset("streamed").isLive()).isFalse();
+  }
+
+  @Test
   void ownerSeesWhoClosedTheDataset() {
     runCliAs(alice, "import", "closed", writeRows(1)).requireOutput();
     runCliAs(alice, "dataset", "open", "closed").requireOutput();
