@@ -107,7 +107,7 @@ public final class FlowChecker {
         .createError(
             "A read of '%s' is always null, because its delay is longer than this flow's"
                 .formatted(input.getLabel()),
-            "Write 'delay %s', or read an earlier window with lag(...) or latest(...)."
+            "Write 'delay %s', or read an earlier window with latest(...) or lag(restated(...), n)."
                 .formatted(Times.formatDuration(delay, 0)));
   }
 
