@@ -31,6 +31,7 @@ import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.FeedSpec;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.feed.StoredTimesOfDay;
+import io.fenceline.ingest.feed.WideningCheck;
 import io.fenceline.ingest.importer.KeyPaths;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.importer.SpecRegistry;
@@ -200,6 +201,9 @@ final class FeedRoutes implements RouteGroup {
                     midnight -> StoredTimesOfDay.hasOtherTime(context, request.dataset(), midnight))
                 .reportNotes(notes)
                 .decodeBatch(file);
+    if (options.format() == InputFormat.NATIVE) {
+      dataset.ifPresent(info -> WideningCheck.checkColumns(context, info, batch.schema(), notes));
+    }
     long sentRecordId = batch.recordIds()[0];
     if (sentRecordId == RecordBatch.NO_RECORD_ID) {
       spec.checkRepeats(() -> context.findRepeats(request.dataset(), request.producerId()));

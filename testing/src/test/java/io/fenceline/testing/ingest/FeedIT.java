@@ -289,6 +289,27 @@ class FeedIT {
         .containsExactly("1234567890123456789", "7");
   }
 
+  @ParameterizedTest
+  @CsvSource({"fraction, 1.5", "large, 1.152921504606847E18"})
+  void refusesNativeFloatThatWouldRoundStoredIntegers(String name, double value) {
+    appendOrderId(name, ColumnType.INT64, 1234567890123456789L);
+    appendOrderId(name, ColumnType.INT64, 2);
+
+    assertThatThrownBy(
+            () -> appendOrderId(name, ColumnType.FLOAT64, Double.doubleToLongBits(value)))
+        .hasMessageContaining("rounds its stored integers");
+    assertThat(Recordings.exportColumn(cluster, name, "order_id"))
+        .containsExactly("1234567890123456789", "2");
+  }
+
+  @Test
+  void widensAColumnOfSmallIntegersForANativeFraction() {
+    appendOrderId("lots", ColumnType.INT64, 2);
+    appendOrderId("lots", ColumnType.FLOAT64, Double.doubleToLongBits(1.5));
+
+    assertThat(Recordings.exportColumn(cluster, "lots", "order_id")).containsExactly("2", "1.5");
+  }
+
   @Test
   void decodesBatchAgainAfterConcurrentSchemaChange() {
     try (var context = IngestContext.open(cluster.getContext())) {
@@ -513,7 +534,14 @@ class FeedIT {
     appendOrderId("widened", ColumnType.INT64, 1234567890123456789L);
     appendOrderId("widened", ColumnType.INT64, 2);
     var snapshotId = cluster.getClient().sealSnapshot(List.of("widened"), null).snapshotId();
-    appendOrderId("widened", ColumnType.FLOAT64, Double.doubleToLongBits(1.5));
+    var connection = cluster.getClient().getConnection();
+    long token =
+        connection.call(FeedApi.OPEN, OpenProducerRequest.of("widened", "q", "s")).fenceToken();
+    connection.upload(
+        FeedApi.APPEND,
+        AppendRequest.of("widened", "q", token, 0)
+            .withOptions(ReadOptions.fromJson("{\"types\": {\"order_id\": \"float64\"}}")),
+        "symbol,event_time,record_id,order_id\nA,2024-01-02T10:00:00Z,9,1.5\n".getBytes(UTF_8));
     appendOrderId("widened", ColumnType.FLOAT64, Double.doubleToLongBits(2.5));
 
     cluster.runCli("dataset", "compact", "widened").requireOutput();

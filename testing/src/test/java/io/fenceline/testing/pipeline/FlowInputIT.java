@@ -241,7 +241,8 @@ class FlowInputIT {
     pipelines.runFlow("flow slow\ninput slow\nbar 1d\ndelay 2h\noutput x = last(slow.price)");
     String header = "input \"slow@1\" as s\nbar 1d\n";
 
-    pipelines.assertRefused(header + "output x = last(s.x)", "always null", "'delay 2h'", "lag(restated(...), n)");
+    pipelines.assertRefused(
+        header + "output x = last(s.x)", "always null", "'delay 2h'", "lag(restated(...), n)");
     Run lagged = pipelines.runFlow(header + "output x = lag(restated(last(s.x)), 1)");
     assertThat(pipelines.readRows(lagged.runId())).containsExactly("A,1.0", "A,2.0", "A,3.0");
     pipelines.assertRefused(header + "output x = latest(s.x, 1d)", "always null");
