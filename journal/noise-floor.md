@@ -35,3 +35,15 @@ The last row has the moments of the one before it, so no rule over moments separ
 A regression tests each Cholesky pivot, which is the variance that the earlier regressors leave. With a ridge or without an intercept, a constant is a valid regressor, so those calls keep their ids. `ts_std` and `ts_cov` divide by no deviation, and are unchanged.
 
 The compiler selects the rule by adding an option to the call, instead of defining twelve operators a second time. Options are hashed, so a new submission has a new id, and a stored flow keeps its bytes.
+
+## Cost
+
+`FlowKernelBenchmark` timed a flow of only five `ts_corr` over 3,000 keys, on a saturated machine. Each figure is the median µs for a bar in one run, and the builds ran alternately. The result hashes were equal.
+
+| build | runs |
+|---|---|
+| without the floor | 242, 235, 252, 271, 305 |
+| a second pass over the moments, which was chosen | 307, 272, 319, 331, 385 |
+| the test inside the statistic's loop | 302, 292, 292, 307, 302 |
+
+The last build failed `KernelAllocationTest`, and a worker could not load its scalar translation. In an earlier series, a second pass that skips the vectors without a small variance took 236 to 331 µs, against 204 to 249 without the floor. A flow of five `ts_forecast` took 617, 822 and 692 µs, against 578, 790 and 677.

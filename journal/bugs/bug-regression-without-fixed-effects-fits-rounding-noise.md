@@ -5,5 +5,5 @@
 - **Cause:** Only an exactly constant variable was singular. The pivot was compared with the centered diagonal, which is itself only noise.
 - **Fix:** In language version 6, every operator that divides by a deviation applies one [noise floor](../noise-floor.md): the regressions, `ts_beta`, the correlations, `cs_zscore`, `ts_skew` and `ts_kurtosis`.
 - **Test:** `NoiseFloorTest`. `GoldenHashTest` pins the bytes of version 5.
-- **Cost:** A new flow id for flows with these operators.
+- **Cost:** A new flow id for flows with these operators. A flow of only correlations takes about 25% longer.
 - **Not fixed:** Noise around a mean of 0 has the moments of a small variable, so it is still fitted.
