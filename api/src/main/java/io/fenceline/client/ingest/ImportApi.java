@@ -77,13 +77,15 @@ public final class ImportApi {
    * @param replacedHeader the normalized names that {@code column_names} replaced
    * @param fileKey the normalized key that {@code key_from_filename} gave it
    * @param ignoredColumns its normalized column names that {@code columns} left out
+   * @param hasRecordId whether it has a column {@code record_id}
    */
   public record SourceLayout(
       boolean isExport,
       @Nullable String delimiter,
       List<String> replacedHeader,
       @Nullable String fileKey,
-      List<String> ignoredColumns) {}
+      List<String> ignoredColumns,
+      boolean hasRecordId) {}
 
   public record CompactRequest(String dataset) {}
 

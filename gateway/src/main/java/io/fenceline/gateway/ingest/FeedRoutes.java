@@ -37,6 +37,7 @@ import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
+import io.fenceline.ingest.mapping.EpochOutliers;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -204,6 +205,10 @@ final class FeedRoutes implements RouteGroup {
     if (options.format() == InputFormat.NATIVE) {
       dataset.ifPresent(info -> WideningCheck.checkColumns(context, info, batch.schema(), notes));
     }
+    dataset
+        .map(DatasetInfo::statistics)
+        .filter(statistics -> statistics.rowCount() > 0)
+        .ifPresent(statistics -> EpochOutliers.checkBatch(batch, statistics.minEventTime()));
     long sentRecordId = batch.recordIds()[0];
     if (sentRecordId == RecordBatch.NO_RECORD_ID) {
       spec.checkRepeats(() -> context.findRepeats(request.dataset(), request.producerId()));

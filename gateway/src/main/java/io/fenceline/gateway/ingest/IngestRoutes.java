@@ -107,6 +107,7 @@ public final class IngestRoutes implements RouteGroup {
             source.spec(),
             ReadOptions.orDefault(source.options()),
             () -> SpecRegistry.describeSpecs(context, source.dataset()));
+    spec.checkKafkaSource();
     return source
         .withOptions(spec.options())
         .withRepeats(spec.selectRepeats(source.repeats()))

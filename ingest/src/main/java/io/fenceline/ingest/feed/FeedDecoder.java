@@ -20,6 +20,7 @@ import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.ingest.mapping.TimeRules;
+import io.fenceline.ingest.mapping.TimeSampleChecks;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
@@ -186,20 +187,26 @@ public final class FeedDecoder {
         }
         if (needsSampleCheck && (checksNumbers || hasNewValues)) {
           if (table.suggestsDecimalComma()) {
-            checkOptions(() -> {
-              var _ = AmbiguousPoints.checkColumns(mapping, rows, resolver, options);
-            });
+            checkOptions(() ->
+                AmbiguousPoints.checkColumns(mapping, rows, resolver, options).forEach(notes));
           }
           needsSampleCheck = false;
         }
         if (mapping.recordIdIndex() < 0) {
           Arrays.fill(batch.recordIds(), RecordBatch.NO_RECORD_ID);
         }
+        if (options.format() != InputFormat.NATIVE) {
+          TimeSampleChecks.findEventTimeNote(options, mapping, rows, batch.eventTimes()[0])
+              .ifPresent(notes);
+        }
         resolver.listNotes().forEach(notes);
         table.listNotes(selectedIndexes).forEach(notes);
         converter.listNotes().forEach(notes);
         consumer.accept(batch);
         addKnownColumns(schema);
+      }
+      if (table.getSkippedRowCount() > 0) {
+        notes.accept(TableReader.SKIPPED_ROWS_NOTE + table.getSkippedRowCount());
       }
     }
   }

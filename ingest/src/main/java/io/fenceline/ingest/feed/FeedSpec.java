@@ -70,7 +70,8 @@ public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
     try {
       premises.checkEncoding(file);
       try (TableReader table = TableReader.open(file, options.withoutFooter())) {
-        if (table.findDelimiter().isPresent()) {
+        if (table.findDelimiter().isPresent() || premises.needsGroupingCheck(null)) {
+          table.addAbsentColumns(new OptionalFields(options)::listAbsentNames);
           premises.checkLayout(table, ColumnMapping.resolveForFeed(table, options));
         }
       }
@@ -80,6 +81,17 @@ public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
           "%s. A feed takes flags only instead of --spec, so repeat the others: %s"
               .formatted(e.getMessage(), source.flags()),
           e);
+    }
+  }
+
+  /** A Kafka source keeps no specification, so it cannot check its records as a file's. */
+  public void checkKafkaSource() {
+    if (source != null
+        && new SpecPremises(options, ReadOptions.createDefault(), source.layout())
+            .needsGroupingCheck(null)) {
+      throw createError(
+          "The specification '%s' has a --thousands-separator for delimited files, which can be the decimal separator in a record's strings. Instead of --spec, pass those of its flags that apply to the topic: %s"
+              .formatted(source.name(), source.flags()));
     }
   }
 

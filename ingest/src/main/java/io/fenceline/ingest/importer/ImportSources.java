@@ -215,7 +215,7 @@ final class ImportSources {
       notes.add(HolidayRows.NOTE + ": " + skippedRows.getHolidayCount());
     }
     if (prefixedRowCount.sum() > 0) {
-      notes.add("Rows with a --skip-prefix were skipped: " + prefixedRowCount.sum());
+      notes.add(TableReader.SKIPPED_ROWS_NOTE + prefixedRowCount.sum());
     }
     readRowCount = rowCount;
     return rowCount;

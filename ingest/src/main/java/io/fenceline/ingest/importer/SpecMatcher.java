@@ -36,6 +36,16 @@ final class SpecMatcher {
           && flags.hasSameKeyAndTimeFlags(spec.flags())
           && flags.hasKnownAt() == hasKnownAt;
     }
+
+    /** Rows that were cut from an export have record ids, even if their source has none. */
+    boolean canChangeExportedRows() {
+      SourceLayout layout = spec.version().layout();
+      return (layout == null ? !keepsKnownTimes() : !layout.hasRecordId())
+          && mapping
+              .names()
+              .containsAll(List.of(ReadOptions.KEY, ReadOptions.EVENT_TIME, ReadOptions.RECORD_ID))
+          && flags.withoutKnownTimes(false).changesExports();
+    }
   }
 
   private final Spec spec;

@@ -109,6 +109,10 @@ final class SpecSelector {
         && candidates.stream().anyMatch(match -> match.flags().changesExports())) {
       throw createAmbiguityError(file, "the default columns", candidates);
     }
+    if (request.spec() == null && candidates.stream().anyMatch(Match::canChangeExportedRows)) {
+      throw createAmbiguityError(
+          file, "the key, event time and record id of an export", candidates);
+    }
     return selectMatch(file, candidates);
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
 import io.fenceline.ingest.table.SourceColumn;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,9 @@ public final class EpochOutliers {
   private static final Pattern TIME_AFTER_MIDNIGHT =
       Pattern.compile("[^:]*?(?<!\\d)(?!00?:00(?![:.\\d]*[1-9]))\\d\\d?:");
   private static final long DISTANT_START = Times.parse("1991-01-01");
+
+  /** Every local midnight is a multiple of this. */
+  private static final long DATE_STEP_NANOS = 15 * Times.MINUTE;
 
   private final TimeNotation notation;
   private boolean hasNearTimes;
@@ -43,6 +47,19 @@ public final class EpochOutliers {
           .ifPresent(error -> {
             throw error;
           });
+    }
+  }
+
+  /** Refuses a feed's time in 1970, if the dataset's times start decades later. */
+  public static void checkBatch(RecordBatch batch, long minStoredTime) {
+    for (int row = 0; isDistant(minStoredTime) && row < batch.rowCount(); row++) {
+      long time = batch.eventTimes()[row];
+      if (isNearEpoch(time) && (time < PLACEHOLDER_END || time % DATE_STEP_NANOS != 0)) {
+        throw new FencelineException(
+            ErrorCode.INVALID_INPUT,
+            "Key '%s' has the event_time %s, but the dataset's times are decades later. It is a placeholder, or a number in another unit. Import such rows if they are right"
+                .formatted(batch.getKey(row), Times.format(time)));
+      }
     }
   }
 
@@ -91,7 +108,7 @@ public final class EpochOutliers {
   }
 
   private String describeOutlier(long time) {
-    return ("is %s, but the other times are decades later. Correct or remove it, or send such rows"
+    return ("is %s, but the other times are decades later. Correct or remove it, or import such rows"
             + " on their own if they are right%s")
         .formatted(Times.format(time), hasUnit() ? ". " + notation.suggestUnit() : "");
   }

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.client.ingest.ImportApi.SourceLayout;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceChunk;
@@ -30,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable SourceLayout layout) {
   private static final int MAX_NAME_COUNT = 256;
   private static final int MAX_NAME_LENGTH = 64;
+  private static final Pattern AMBIGUOUS_POINT = compileAmount("\\d{1,3}\\.\\d{3}");
+  private static final Pattern AMBIGUOUS_COMMA = compileAmount("\\d{1,3},\\d{3}");
+  private static final Pattern GROUPING_POINT =
+      compileAmount("\\d{1,3}(\\.\\d{3}){2,8}|[\\d.]++,\\d++");
+  private static final Pattern GROUPING_COMMA =
+      compileAmount("\\d{1,3}(,\\d{3}){2,8}|[\\d,]++\\.\\d++");
 
   /** Describes a file that {@code options} can read. */
   public static SourceLayout describeFile(SourceFile file, ReadOptions options) {
@@ -40,7 +49,8 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
           table.findDelimiter().orElse(null),
           normalizeNames(table.listReplacedNames()),
           mapping.fileKey() == null ? null : ColumnNames.normalizeName(mapping.fileKey()),
-          normalizeNames(mapping.listIgnoredNames()));
+          normalizeNames(mapping.listIgnoredNames()),
+          ColumnNames.hasMatch(mapping.names(), ReadOptions.RECORD_ID));
     }
   }
 
@@ -53,6 +63,7 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
   public static boolean isSameLayout(@Nullable SourceLayout stored, SourceLayout layout) {
     return stored != null
         && stored.isExport() == layout.isExport()
+        && stored.hasRecordId() == layout.hasRecordId()
         && Objects.equals(stored.delimiter(), layout.delimiter())
         && stored.replacedHeader().equals(layout.replacedHeader());
   }
@@ -110,6 +121,64 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
             checkSeparators(table, mapping, delimiter);
           }
         });
+    if (needsGroupingCheck(table.findDelimiter().orElse(null))) {
+      checkGrouping(table, mapping);
+    }
+  }
+
+  /**
+   * Tells whether the source has changed to {@code delimiter}, or to a format without one, and its
+   * stored thousands separator is the decimal separator of another locale.
+   */
+  public boolean needsGroupingCheck(@Nullable String delimiter) {
+    return layout != null
+        && !Objects.equals(delimiter, layout.delimiter())
+        && !given.decimalComma()
+        && given.thousandsSeparator() == null
+        && (".".equals(options.thousandsSeparator()) || ",".equals(options.thousandsSeparator()));
+  }
+
+  /** Refuses a number such as 187.125, unless another one is valid only in the stored format. */
+  private void checkGrouping(TableReader table, ColumnMapping mapping) {
+    boolean isPoint = ".".equals(options.thousandsSeparator());
+    Pattern ambiguousNumber = isPoint ? AMBIGUOUS_POINT : AMBIGUOUS_COMMA;
+    Pattern certainNumber = isPoint ? GROUPING_POINT : GROUPING_COMMA;
+    List<Integer> indexes = mapping.listSelectedIndexes();
+    FencelineException error = null;
+    for (SourceChunk chunk = table.readChunk(indexes);
+        chunk != null;
+        chunk = table.readChunk(indexes)) {
+      for (int index : mapping.valueIndexes()) {
+        ColumnCells cells = ColumnCells.decode(mapping, chunk, index);
+        for (int row = 0; row < chunk.rowCount(); row++) {
+          String text = getSpelledText(cells.column(), row);
+          if (certainNumber.matcher(text).matches()) {
+            return;
+          }
+          if (error == null && ambiguousNumber.matcher(text).matches()) {
+            error =
+                cells.createError(
+                    ErrorCode.INVALID_INPUT,
+                    row,
+                    "is ambiguous, because the source has changed its format or delimiter. If the stored --thousands-separator still groups digits, pass %s"
+                        .formatted(isPoint ? "--decimal-comma" : "--thousands-separator ,"));
+          }
+        }
+      }
+    }
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  /** Returns an empty text for a cell to which the number format does not apply. */
+  private static String getSpelledText(SourceColumn column, int row) {
+    boolean isSpelled =
+        column instanceof SourceColumn.Text text
+            ? !text.jsonNumbers().get(row)
+            : column instanceof SourceColumn.Typed typed
+                && typed.column().type() == ColumnType.STRING;
+    return isSpelled ? Objects.requireNonNullElse(column.getText(row), "") : "";
   }
 
   private void checkHeader(TableReader table, ColumnMapping mapping) {
@@ -191,6 +260,11 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
         .mapToObj(column::getText)
         .filter(Objects::nonNull)
         .anyMatch(text -> text.matches("[+-]?[\\d.]++,\\d++"));
+  }
+
+  /** Allows signs, brackets and currency symbols around {@code digits}. */
+  private static Pattern compileAmount(String digits) {
+    return Pattern.compile("[^\\p{L}\\d.,]*+(" + digits + ")[^\\p{L}\\d.,]*+");
   }
 
   /** Bounds the size of a layout. A hash stands for what exceeds a limit. */

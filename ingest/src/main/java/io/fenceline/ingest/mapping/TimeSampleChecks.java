@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
@@ -30,6 +31,16 @@ public final class TimeSampleChecks {
       findNote(rules.getKnownConverter(), knownCells).ifPresent(notes::add);
     }
     return notes;
+  }
+
+  /** Returns the note of {@link #checkChunk} for a feed's rows that start at {@code firstTime}. */
+  public static Optional<String> findEventTimeNote(
+      ReadOptions options, ColumnMapping mapping, SourceChunk chunk, long firstTime) {
+    return Math.abs(firstTime) < MAX_MISSCALED_TIME
+        ? findNote(
+            TimeRules.createForFeed(options).getEventConverter(),
+            TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes()))
+        : Optional.empty();
   }
 
   private static void checkKnownDates(TimeRules rules, ColumnCells cells) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * an {@code INVALID_INPUT} that names the file. Not thread-safe.
  */
 public final class TableReader implements AutoCloseable {
+  /** Precedes {@link #getSkippedRowCount}. */
+  public static final String SKIPPED_ROWS_NOTE = "Rows with a --skip-prefix were skipped: ";
+
   /** A dataset's value columns, and those that an export adds. */
   static final int MAX_COLUMN_COUNT = 4096 + ReadOptions.DEFAULT_NAMES.size() + 1;
 

@@ -40,6 +40,20 @@ class FeedDecoderTest {
   }
 
   @Test
+  void reportsTheNotesOfAnImport() {
+    var options = ReadOptions.fromJson("{\"time_unit\": \"ms\", \"skip_prefixes\": [\"TOTAL\"]}");
+    String text = "symbol;event_time;price\nTOTALENERGIES;1704292200;6\nA;1704292200;2.055";
+    List<String> notes = new ArrayList<>();
+
+    new FeedDecoder(Schema.of(), options)
+        .reportNotes(notes::add)
+        .decodeFile(SourceFile.of("b", text.getBytes(UTF_8)), _ -> {});
+
+    assertThat(String.join("\n", notes))
+        .contains("were skipped: 1", "times near 1970-01-01", "read as decimal points");
+  }
+
+  @Test
   void nullColumnDoesNotMakeEachBatchASample() {
     var decoder =
         new FeedDecoder(

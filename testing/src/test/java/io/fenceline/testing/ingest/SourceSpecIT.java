@@ -423,6 +423,69 @@ class SourceSpecIT {
         .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-02T10:01:00Z ");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "delay, --known-delay 0s, '', '', --known-at 2024-01-04T00:00Z",
+    "vintage, --known-at 2024-01-03T00:00Z, '', '', --known-at 2024-01-04T00:00Z",
+    "column, --key symbol, ',known_time', ',2024-01-03T00:00Z', --ties last"
+  })
+  void asksWhetherAFileThatHasGainedRecordIdsWasCutFromAnExport(
+      String name, String knownTimeFlag, String knownName, String knownTime, String laterFlag) {
+    String dataset = "cut_" + name;
+    String format =
+        "symbol,event_time" + knownName + ",%s\nA,2024-01-02T10:0%dZ" + knownTime + ",%s";
+    requireStatus(
+        importText(dataset, format.formatted("x", 0, 1), "--event-time-shift 1m " + knownTimeFlag));
+    String correction = format.formatted("record_id,x", 1, "0,2");
+
+    assertThat(importText(dataset, correction, laterFlag).stderr())
+        .contains("--spec NAME", "--key symbol");
+    requireStatus(importText(dataset, correction, laterFlag + " --key symbol"));
+
+    assertThat(exportRows(dataset))
+        .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-02T10:01:00Z 2");
+  }
+
+  @Test
+  void acceptsAnotherFormatThatNeedsNoGuessOfItsSeparators() {
+    String flags = "--decimal-comma --thousands-separator . --known-delay 0s --repeats records";
+    requireStatus(importText("grouped", "symbol;event_time;x\nA;2024-01-02T10:00Z;1", flags));
+    String line = "{\"symbol\": \"%s\", \"event_time\": \"2024-01-02T10:00Z\", \"x\": %s}\n";
+
+    requireStatus(importText("grouped", line.formatted("B", "1.125"), ""));
+    requireStatus(
+        importText(
+            "grouped", line.formatted("C", "\"1.125\"") + line.formatted("D", "\"1,5\""), ""));
+
+    assertThat(exportRows("grouped"))
+        .map(row -> row.substring(row.lastIndexOf(' ') + 1))
+        .containsExactly("1", "1.125", "1125", "1.5");
+    assertThat(
+            cluster
+                .runCli(
+                    "kafka",
+                    "add",
+                    "grouped",
+                    "--bootstrap-servers=localhost:1",
+                    "--topic=t",
+                    "--spec=default")
+                .stderr())
+        .contains("Instead of --spec");
+  }
+
+  @Test
+  void refusesAFedTimeIn1970UnlessItIsADate() {
+    String format = "symbol,event_time,x\nA,%d,1";
+    String flags = "--time-unit ms --known-delay 0s --repeats records";
+    requireStatus(importText("rescaled", format.formatted(1_704_205_800_000L), flags));
+    Path seconds = cluster.writeFile("seconds.csv", format.formatted(1_704_292_200));
+    Path date = cluster.writeFile("date.csv", format.formatted(31 * 86_400_000L));
+
+    assertThat(cluster.runCli("feed", "send", "rescaled", seconds, "--spec=default").stderr())
+        .contains("the dataset's times are decades later");
+    cluster.runCli("feed", "send", "rescaled", date, "--spec=default").requireOutput();
+  }
+
   @Test
   void refusesAnAbsentColumnThatMayHaveANewName() {
     String format =
@@ -443,6 +506,9 @@ class SourceSpecIT {
           utf  | --encoding windows-1252 | symbol,event_time,x/A,@,1 | symbol,event_time,x/\u00e8,@,1 | --encoding UTF-8
           dot  | --decimal-comma --thousands-separator . | symbol;event_time;x/A;@;1 | symbol,event_time,x/A,@,"1,5" | --decimal-comma
           grp  | --thousands-separator , | symbol,event_time,x/A,@,1 | symbol;event_time;x/A;@;1,500 | --thousands-separator ,
+          tab  | --decimal-comma --thousands-separator . | symbol;event_time;x/A;@;1 | symbol\tevent_time\tx/A\t@\t187.125 | --decimal-comma
+          json | --decimal-comma --thousands-separator . | symbol;event_time;x/A;@;1 | {"symbol":"A","event_time":"@","x":"187.125"} | --decimal-comma
+          list | --thousands-separator , | symbol,event_time,x/A,@,1 | symbol\tevent_time\tx/A\t@\t1,500 | --thousands-separator ,
           bare | --column-names symbol,event_time,x --header-rows 1 | a,b,c/A,@,1 | A,@,1 | --header-rows 0
           swap | --column-names symbol,event_time,x --header-rows 1 | a,b,c/A,@,1 | c,b,a/1,@,A | --column-names x,event_time,symbol --header-rows 1 --known-delay 0s
           """)
