@@ -250,8 +250,7 @@ class StorageLimitsIT {
         "rows-" + fileCount++ + ".csv",
         IntStream.range(firstKey, firstKey + keyCount)
             .mapToObj(key ->
-                "K%d,2024-01-01T00:00Z,2024-01-01T00:00Z,0,%s\n"
-                    .formatted(key, random.nextDouble()))
+                "K" + key + ",2024-01-01T00:00Z,2024-01-01T00:00Z,0," + random.nextDouble() + "\n")
             .collect(Collectors.joining("", HEADER, "")));
   }
 
