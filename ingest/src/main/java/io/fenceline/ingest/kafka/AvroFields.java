@@ -97,7 +97,7 @@ final class AvroFields {
     boolean isSelected =
         options.columns().isEmpty() || ColumnNames.hasMatch(options.columns(), path);
     return datasetSchema.columns().stream()
-        .filter(column -> isSelected && isSameName(column.name(), path))
+        .filter(column -> isSelected && isSameName(column.name(), ColumnNames.toValueName(path)))
         .map(column -> column.type())
         .findFirst()
         .orElse(null);
@@ -127,24 +127,37 @@ final class AvroFields {
 
   private String resolveName(String parentPath, String name, List<String> usedNames) {
     String path = appendName(parentPath, name);
-    if (isKnown(path)) {
+    List<String> equivalentPaths = listEquivalentPaths(path);
+    List<String> knownPaths =
+        equivalentPaths.size() == 1
+            ? List.of()
+            : equivalentPaths.stream().filter(this::isKnown).toList();
+    checkSingleColumn(knownPaths);
+    if (knownPaths.isEmpty() || knownPaths.getFirst().equals(path)) {
       return name;
     }
-    int nameStart = path.length() - name.length();
-    for (String otherPath : listEquivalentPaths(path)) {
-      String otherName = otherPath.substring(nameStart);
-      if (isKnown(otherPath)) {
-        if (usedNames.contains(otherName)) {
-          throw new FencelineException(
-              ErrorCode.SCHEMA_MISMATCH,
-              "%s: field '%s' continues '%s' by an alias, but another field has that name too. Use a new dataset, or name '%2$s' in --type to give it a new column and let the other field continue '%3$s'"
-                  .formatted(recordName, path, otherPath));
-        }
-        notes.add("Field '%s' is read as '%s', because of an alias".formatted(path, otherPath));
-        return otherName;
-      }
+    String otherPath = knownPaths.getFirst();
+    String otherName = otherPath.substring(path.length() - name.length());
+    if (usedNames.contains(otherName)) {
+      throw new FencelineException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s: field '%s' continues '%s' by an alias, but another field has that name too. Use a new dataset, or name '%2$s' in --type to give it a new column and let the other field continue '%3$s'"
+              .formatted(recordName, path, otherPath));
     }
-    return name;
+    notes.add("Field '%s' is read as '%s', because of an alias".formatted(path, otherPath));
+    return otherName;
+  }
+
+  /** Refuses names of one field that have several columns or roles, unless --type has one. */
+  private void checkSingleColumn(List<String> knownPaths) {
+    if (knownPaths.stream().map(ColumnNames::normalizeName).distinct().count() > 1
+        && knownPaths.stream()
+            .noneMatch(path -> hasPath(options.types().keySet().stream(), path))) {
+      throw new FencelineException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s: aliases make %s names of one field, but each has its own column or role, so the field's values would be divided between them. Read the topic into a new dataset with only one of them in --columns, or name '%s' in --type to keep them apart"
+              .formatted(recordName, knownPaths, knownPaths.getFirst()));
+    }
   }
 
   /** Returns the paths that aliases connect with {@code path}, the nearest first. */
@@ -164,20 +177,25 @@ final class AvroFields {
 
   /** Tells whether the options or the dataset name {@code path}, or a field inside it. */
   private boolean isKnown(String path) {
-    String normalizedPath = ColumnNames.normalizeName(path);
-    String prefix = ColumnNames.normalizeName(path + ".");
     Stream<String> defaultNames =
         Stream.of(
             options.key().isEmpty() ? ReadOptions.KEY : "",
             options.getEventTimeName(),
             requireNonNullElse(options.recordId(), ReadOptions.RECORD_ID),
             requireNonNullElse(options.deleted(), ReadOptions.DELETED));
-    Stream<String> columnNames =
-        datasetSchema.columns().stream()
-            .map(column -> column.name())
-            .filter(_ -> options.columns().isEmpty());
-    return Stream.of(ColumnNames.listStatedNames(options), defaultNames, columnNames)
-        .flatMap(stream -> stream)
+    List<String> columnNames =
+        options.columns().isEmpty()
+            ? datasetSchema.columns().stream().map(column -> column.name()).toList()
+            : List.of();
+    return hasPath(Stream.concat(ColumnNames.listStatedNames(options), defaultNames), path)
+        || hasPath(columnNames.stream(), ColumnNames.toValueName(path))
+        || hasPath(columnNames.stream(), path);
+  }
+
+  private static boolean hasPath(Stream<String> names, String path) {
+    String normalizedPath = ColumnNames.normalizeName(path);
+    String prefix = ColumnNames.normalizeName(path + ".");
+    return names
         .map(ColumnNames::normalizeName)
         .anyMatch(name -> name.equals(normalizedPath) || name.startsWith(prefix));
   }

@@ -254,10 +254,7 @@ public final class SchemaResolver {
 
   /** Reuses the dataset's spelling, and avoids the names that an export gives to other columns. */
   private String resolveName(String sourceName, List<String> sourceNames) {
-    boolean isReserved =
-        ReadOptions.DEFAULT_NAMES.contains(ColumnNames.normalizeName(sourceName))
-            || SourceMetadata.isMetadataName(sourceName);
-    String name = isReserved ? sourceName + "_value" : sourceName;
+    String name = ColumnNames.toValueName(sourceName);
     List<Integer> matches = ColumnNames.findMatches(knownNames, name);
     if (matches.size() != 1) {
       return name;

@@ -2,6 +2,7 @@ package io.fenceline.ingest.table;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.SourceMetadata;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,14 @@ public final class ColumnNames {
     return Schema.hasOneLetterField(text)
         ? text.substring(0, lastIndex).toLowerCase(Locale.ROOT) + text.charAt(lastIndex)
         : text.toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the name of a value column, which avoids those that an export gives to others. */
+  public static String toValueName(String sourceName) {
+    boolean isReserved =
+        ReadOptions.DEFAULT_NAMES.contains(normalizeName(sourceName))
+            || SourceMetadata.isMetadataName(sourceName);
+    return isReserved ? sourceName + "_value" : sourceName;
   }
 
   /** Returns the names of the columns that {@code options} state. */

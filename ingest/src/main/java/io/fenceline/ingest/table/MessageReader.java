@@ -31,11 +31,15 @@ import tools.jackson.databind.node.ObjectNode;
  * a field's type changes.
  */
 final class MessageReader implements FormatReader {
+  private static final int MAX_EXACT_DIGIT_COUNT = 15;
+
   private enum CellType {
     INTEGER,
     FLOAT,
     DOUBLE,
     DECIMAL,
+    /** Among fractions it would be rounded as an amount, which a message alone is not. */
+    LARGE_WHOLE_DECIMAL,
     BOOLEAN,
     STRING
   }
@@ -207,9 +211,18 @@ final class MessageReader implements FormatReader {
       case INT, LONG -> CellType.INTEGER;
       case FLOAT -> CellType.FLOAT;
       case DOUBLE -> CellType.DOUBLE;
-      case BIG_INTEGER, BIG_DECIMAL ->
-          isLongIdentifier(cell.decimalValue()) ? CellType.STRING : CellType.DECIMAL;
+      case BIG_INTEGER, BIG_DECIMAL -> getDecimalType(cell.decimalValue());
     };
+  }
+
+  private static CellType getDecimalType(BigDecimal number) {
+    if (isLongIdentifier(number)) {
+      return CellType.STRING;
+    }
+    return number.precision() - number.scale() > MAX_EXACT_DIGIT_COUNT
+            && number.stripTrailingZeros().scale() <= 0
+        ? CellType.LARGE_WHOLE_DECIMAL
+        : CellType.DECIMAL;
   }
 
   /** No number column holds such an integer. */
@@ -254,7 +267,7 @@ final class MessageReader implements FormatReader {
           encoder.encodeIntegers(encoder.collectValues(row -> cells.get(row).longValue()));
       case FLOAT -> encoder.encodeFloats(Float.SIZE, row -> cells.get(row).doubleValue());
       case DOUBLE -> encoder.encodeFloats(Double.SIZE, row -> cells.get(row).doubleValue());
-      case DECIMAL -> encoder.encodeDecimals(0, row -> cells.get(row).decimalValue());
+      case DECIMAL, LARGE_WHOLE_DECIMAL -> encoder.encodeDecimals(0, row -> cells.get(row).decimalValue());
       case BOOLEAN -> encoder.encodeBooleans(row -> cells.get(row).booleanValue());
       case STRING -> {
         var dictionary = new StringDictionary();

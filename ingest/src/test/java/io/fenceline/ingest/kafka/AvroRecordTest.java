@@ -65,6 +65,46 @@ class AvroRecordTest {
   }
 
   @Test
+  void keepsTheSuffixedColumnOfARenamedFieldWithAReservedName() throws IOException {
+    var topic =
+        new TopicFixture("'deleted':'is_cancelled'", Schema.of())
+            .sendAvro("{'name':'deleted','type':'string'}", List.of("a"))
+            .sendAvro("{'name':'status','type':'string','aliases':['deleted']}", List.of("b"));
+
+    assertThat(topic.listValues("deleted_value")).containsExactly("a", "b");
+  }
+
+  @Test
+  void refusesAnAliasBetweenTwoColumnsOrAColumnAndARole() throws IOException {
+    String px = "{'name':'px','type':'double','aliases':['trade_price']}";
+    String recordId = "{'name':'record_id','type':'long','aliases':['price']}";
+    var topic = new TopicFixture("", PRICES).sendAvro(px, List.of(1.0));
+    var typedTopic = new TopicFixture("'types':{'px':'float64'}", PRICES);
+
+    // The schema that connects px with price arrives after both have become columns.
+    assertThatThrownBy(() -> topic.sendAvro(TRADE_PRICE, List.of(2.0)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SCHEMA_MISMATCH)
+        .hasMessageContainingAll("[price, px]", "--type");
+    assertThatThrownBy(() -> topic.sendAvro(px.replace("trade_price", "price"), List.of(2.0)))
+        .hasMessageContaining("[px, price]");
+    assertThatThrownBy(() -> topic.sendAvro(recordId, List.of(7L)))
+        .hasMessageContaining("[record_id, price]");
+    typedTopic.sendAvro(px.replace("trade_price", "price"), List.of(1.0));
+    assertThat(typedTopic.sendAvro(PRICE, List.of(2.0)).listValues("px"))
+        .containsExactly(1.0, null);
+  }
+
+  @Test
+  void refusesAWholeDecimalThatItsColumnWouldRoundAlsoBesideFractions() {
+    String field =
+        "{'name':'price','type':{'type':'bytes','logicalType':'decimal','precision':38,'scale':2}}";
+    var values = List.of(new BigDecimal("1.25"), new BigDecimal("10000000000000001.00"));
+
+    assertThatThrownBy(() -> new TopicFixture("", PRICES).sendAvro(field, values))
+        .hasMessageContaining("resembles an identifier");
+  }
+
+  @Test
   void matchesNullValuesBeforeTheLimitsOfTypes() throws IOException {
     var topic =
         new TopicFixture(
