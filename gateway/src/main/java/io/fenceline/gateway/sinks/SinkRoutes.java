@@ -20,8 +20,6 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.results.Subscriptions;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
-import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
-import io.fenceline.protocol.cluster.NodeRole;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -194,10 +192,9 @@ public final class SinkRoutes implements RouteGroup {
 
   private StoredSink createRevision(KafkaSink sink, @Nullable Instant defaultAfter) {
     Map<String, String> directories = new HashMap<>();
-    node.getGroupClient()
-        .call(new ListNodes(NodeRole.GATEWAY))
-        .forEach(gateway ->
-            directories.put(gateway.node().nodeId().name(), gateway.node().dataDirectory()));
+    StoredSink.listNodes(node)
+        .forEach(status ->
+            directories.put(status.node().nodeId().name(), status.node().dataDirectory()));
     return new StoredSink(
         sink, defaultAfter, readHistoryId(node), CatalogClient.createRequestId(), directories);
   }

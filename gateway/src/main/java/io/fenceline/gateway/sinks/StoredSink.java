@@ -5,6 +5,9 @@ import io.fenceline.client.results.SinkApi.KafkaSink;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param defaultAfter where it begins without a cursor, unless the sink's {@code after} is later
  * @param historyId the catalog's when the sink was added or resumed; a restore changes it
  * @param revision a random number for each change
- * @param gatewayDirectories each gateway's data directory at that time, by its name; null from
- *     release 0.6.0
+ * @param nodeDirectories the data directory of each gateway and coordinator at that time, by its
+ *     name; null from release 0.6.0
  */
 record StoredSink(
     KafkaSink sink,
     @Nullable Instant defaultAfter,
     long historyId,
     long revision,
-    @Nullable Map<String, String> gatewayDirectories) {
+    @Nullable Map<String, String> nodeDirectories) {
   /**
    * What each transaction commits beside its records.
    *
@@ -45,12 +49,40 @@ record StoredSink(
     if (historyId != SinkRoutes.readHistoryId(node)) {
       return Optional.of("The cluster was restored from a backup");
     }
-    return Optional.ofNullable(gatewayDirectories)
-        .map(directories -> directories.get(node.getNodeId().name()))
-        .filter(directory -> !isSameDirectory(Path.of(directory), node.getDataDirectory()))
-        .map(directory ->
-            "The cluster was copied or moved: the directory of %s was %s"
-                .formatted(node.getNodeId(), directory));
+    if (nodeDirectories == null) {
+      return Optional.empty();
+    }
+    String directory = nodeDirectories.get(node.getNodeId().name());
+    if (directory != null) {
+      return isSameDirectory(Path.of(directory), node.getDataDirectory())
+          ? Optional.empty()
+          : Optional.of(
+              "The cluster was copied or moved: the directory of %s was %s"
+                  .formatted(node.getNodeId(), directory));
+    }
+    // This gateway has joined since. A node without metrics is only presumed to be up.
+    for (NodeStatus other : listNodes(node)) {
+      String otherDirectory = nodeDirectories.get(other.node().nodeId().name());
+      if (other.isUp()
+          && !other.metrics().isEmpty()
+          && other.node().dataDirectory().equals(otherDirectory)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(
+        "The cluster was copied or moved: no node that is up has the directory that it had when the sink was added or resumed");
+  }
+
+  /** Lists the nodes whose directories identify the cluster. Some coordinator is always up. */
+  static List<NodeStatus> listNodes(NodeContext node) {
+    return node
+        .getGroupClient()
+        .call(new ListNodes(null, Set.of(NodeContext.UPTIME_METRIC)))
+        .stream()
+        .filter(status ->
+            status.node().role() == NodeRole.GATEWAY
+                || status.node().role() == NodeRole.COORDINATOR)
+        .toList();
   }
 
   private static boolean isSameDirectory(Path first, Path second) {

@@ -9,7 +9,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
-import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;

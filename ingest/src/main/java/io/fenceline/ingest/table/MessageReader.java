@@ -267,7 +267,8 @@ final class MessageReader implements FormatReader {
           encoder.encodeIntegers(encoder.collectValues(row -> cells.get(row).longValue()));
       case FLOAT -> encoder.encodeFloats(Float.SIZE, row -> cells.get(row).doubleValue());
       case DOUBLE -> encoder.encodeFloats(Double.SIZE, row -> cells.get(row).doubleValue());
-      case DECIMAL, LARGE_WHOLE_DECIMAL -> encoder.encodeDecimals(0, row -> cells.get(row).decimalValue());
+      case DECIMAL, LARGE_WHOLE_DECIMAL ->
+          encoder.encodeDecimals(0, row -> cells.get(row).decimalValue());
       case BOOLEAN -> encoder.encodeBooleans(row -> cells.get(row).booleanValue());
       case STRING -> {
         var dictionary = new StringDictionary();

@@ -12,6 +12,7 @@ import io.fenceline.client.results.SinkApi.State;
 import io.fenceline.client.runs.Run;
 import io.fenceline.core.Futures;
 import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
@@ -301,5 +302,43 @@ class KafkaSinkIT {
       originals.awaitWindow("copied", getDay(4));
     }
     assertThat(sinks.readValues("copied")).containsExactly(1.0, 2.0, 3.0, 4.0);
+  }
+
+  @Test
+  void gatewayThatJoinedAfterASinkWritesOnlyInTheOriginal(@TempDir Path parent) throws IOException {
+    Path directory = parent.resolve("copy-" + parent.getFileName());
+    try (TestCluster original = SinkFixture.createCluster(2).create()) {
+      startNodesExcept(original, "gateway-2");
+      var originals = new SinkFixture(original, topics);
+      originals.createInput("joined", 1, 3);
+      originals.runFlow("joined", 1, 0, 1);
+      original.getClient().addSink(originals.createSink("joined@1", "joined"));
+      original.startNode(original.getNode("gateway-2"));
+      original.getLauncher().stopNodes(List.of(original.getNode("gateway-1")));
+      originals.runFlow("joined", 1, 1, 2);
+      originals.awaitWindow("joined", getDay(2));
+      original.getLauncher().stop();
+      FileUtils.copyDirectory(original.getDirectory().path().toFile(), directory.toFile());
+    }
+
+    try (TestCluster copy = TestCluster.builder().open(new ClusterDirectory(directory))) {
+      startNodesExcept(copy, "gateway-1");
+      var copies = new SinkFixture(copy, topics);
+      copies.runFlow("joined", 1, 2, 3);
+
+      Recordings.waitUntil(() ->
+          String.valueOf(copies.getStatus("joined").error()).contains("copied or moved")
+              || sinks.readValues("joined").size() > 2);
+    }
+    assertThat(sinks.readValues("joined")).containsExactly(1.0, 2.0);
+  }
+
+  private static void startNodesExcept(TestCluster target, String name) {
+    List<NodeProcess> nodes =
+        target.listNodes().stream()
+            .filter(node -> !node.getSpec().nodeId().name().equals(name))
+            .toList();
+    target.getLauncher().startNodes(nodes);
+    target.getLauncher().awaitReady(nodes);
   }
 }
