@@ -13,5 +13,6 @@ Only three uses map files on a disk: the segments for which a worker's host cach
 | Copy a worker's segment into native memory at each load, and check the copy | Only a garbage collection frees such a copy, and a scan beyond their limit fails with `DISK_FULL` |
 | Repeat a use during which the process had a major page fault | The count is the whole process's, so under memory pressure no use would finish |
 | Keep a second, populated mapping, whose `pagemap` shows any eviction | An eviction before a use is harmless, so it needs a call at each use's start. An import's blocks are meant to be evicted |
+| Fail a check that itself has to read a page from the disk | It would pass the script, but not close the gap: the same use, or another thread, can have read the page again before the check. It would also fail intact copies under memory pressure |
 | Lock the pages during a use | `RLIMIT_MEMLOCK` is commonly 8 MiB |
 | Read each column range with `pread` into a pooled buffer, under its own checksum | This is exact, and is the one to build. It changes how scans and merges address their input |
