@@ -47,7 +47,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
   private static final int MAX_BATCH_COMMAND_COUNT = 256;
   private static final int MAX_DIRECT_REPLY_COUNT = 64;
-  private static final int HALT_EXIT_CODE = 70;
+  static final int HALT_EXIT_CODE = 70;
 
   /** No client waits for a follower's state, so it collects entries and applies them together. */
   private static final long FOLLOWER_APPLY_INTERVAL_NANOS = 25 * Times.MILLISECOND;

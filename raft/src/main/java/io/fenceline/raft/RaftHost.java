@@ -59,6 +59,7 @@ public final class RaftHost implements AutoCloseable {
   private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private final LeadershipWatches leadershipWatches = new LeadershipWatches(System.nanoTime());
   private @Nullable PeriodicTask supervisor;
+  private @Nullable DiskMonitor diskMonitor;
   private boolean isClosed;
   private boolean isSoleVoter;
 
@@ -185,6 +186,9 @@ public final class RaftHost implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    if (diskMonitor != null) {
+      diskMonitor.close();
+    }
     if (supervisor != null) {
       supervisor.close();
       recordIdentity();
@@ -225,9 +229,13 @@ public final class RaftHost implements AutoCloseable {
     registerHandlers(context, members);
     registerMetrics(context, members);
     var groupSupervisor = new GroupSupervisor(members, peers, settings);
+    var monitor = new DiskMonitor(context, this, resources.logDatabase().getWriteProgress());
+    diskMonitor = monitor;
     supervisor =
         PeriodicTask.startOnPlatformThread(
-            "raft-supervisor", GroupSupervisor.INTERVAL, () -> superviseGroups(groupSupervisor));
+            "raft-supervisor",
+            GroupSupervisor.INTERVAL,
+            () -> superviseGroups(groupSupervisor, monitor));
     return this;
   }
 
@@ -240,8 +248,9 @@ public final class RaftHost implements AutoCloseable {
                 .formatted(successor)));
   }
 
-  private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
+  private synchronized void superviseGroups(GroupSupervisor groupSupervisor, DiskMonitor monitor) {
     if (!isClosed) {
+      monitor.setVoters(getGroup(GroupId.CATALOG).getMember().listMembers());
       groupSupervisor.runRound();
       leadershipWatches.updateGroups(listLedGroupIds(), System.nanoTime());
       groups.values().forEach(RaftGroup::updateBranch);

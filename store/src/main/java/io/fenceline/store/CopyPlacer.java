@@ -208,7 +208,9 @@ final class CopyPlacer {
       long ownFingerprint = disk.getReader().getFingerprint(blobId);
       if (fingerprint == FindBlobs.NO_COPY) {
         missingBlobIds.add(blobId);
-      } else if (fingerprint == ownFingerprint) {
+      } else if (fingerprint == ownFingerprint
+          // No peer replaces a draining store's unreadable copy, and that store deletes nothing.
+          || (ownFingerprint == FindBlobs.NO_COPY && context.isDraining())) {
         copyListener.accept(blobId);
       } else if (ownFingerprint != FindBlobs.NO_COPY) {
         // The committed hash decides which of the two copies is wrong.

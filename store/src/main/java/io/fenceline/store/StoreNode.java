@@ -270,6 +270,7 @@ public final class StoreNode implements AutoCloseable {
         () -> bindings.keySet().stream().filter(groupId -> !isVerified(groupId)).count());
     metrics.registerGauge("file_count", disk::getFileCount);
     metrics.registerGauge(Replicator.STALL_METRIC, this::getStallMillis);
+    metrics.registerGauge(NodeStatus.DISK_PROBE_METRIC, disk.getProbe()::getPendingMillis);
     metrics.registerGauge("repair_pending_count", replicator::countPendingBlobs);
     metrics.registerGauge(
         "is_drained", () -> context.isDraining() && replicator.countPendingBlobs() == 0 ? 1 : 0);

@@ -242,6 +242,29 @@ class CopySafetyTest {
   }
 
   @Test
+  void drainEndsAlthoughTheStoresOwnCopiesAreUnreadable() throws IOException {
+    List<String> names = List.of("b", "c", "d");
+    for (String name : names) {
+      fixture.startStore(name, name);
+      BLOB_IDS.forEach(
+          blobId -> fixture.callStore(name, new CopyBlob(blobId, Payload.of(CONTENT))));
+    }
+    BLOB_IDS.forEach(blobId -> fixture.callStore("a", new CopyBlob(blobId, Payload.of(CONTENT))));
+    // A copy that a scrub could not read stays unreadable until the next one.
+    Path blobDirectory = fixture.getContext("a").getDataDirectory().resolve("blobs");
+    Path movedDirectory = Files.move(blobDirectory, directory.resolve("moved"));
+    BLOB_IDS.forEach(blobId -> fixture.callStore("a", new ScrubBlob(blobId)));
+    Files.move(movedDirectory, blobDirectory);
+    fixture.drainingNames.add("a");
+    waitUntil(() -> assertThat(fixture.getContext("a").isDraining()).isTrue());
+
+    BLOB_IDS.forEach(blobId -> fixture.verdicts.put(blobId, Verdict.COMMITTED));
+
+    waitUntil(
+        () -> assertThat(fixture.callStore("a", new GetMetrics())).containsEntry("is_drained", 1L));
+  }
+
+  @Test
   void verificationIgnoresABlobThatOnlyThisStoreHasNotRetired() {
     commitBlobsOnFirstStore();
     waitUntil(() ->

@@ -162,7 +162,7 @@ public final class BackupRestorer {
           "%s is a backup of another restore. Repeat 'cluster restore' with the backup that it began with"
               .formatted(backup));
     }
-    List<NodeInfo> stores = listUpStores(context);
+    List<NodeInfo> stores = listUpStores(context).stream().map(NodeStatus::node).toList();
     checkDomainCount(stores, config.copyCount());
     List<BlobRef> missingBlobs = new ArrayList<>();
     try (PackIndex index = backup.openIndex(getWorkDirectory());
@@ -187,15 +187,15 @@ public final class BackupRestorer {
   }
 
   /**
-   * Returns the blobs that are missing or corrupt in the backup. While a store is down, a blob gets
-   * as many copies as a write does, and repair adds the rest.
+   * Returns the blobs that are missing or corrupt in the backup. While a store or its disk is down,
+   * a blob gets as many copies as a write does, and repair adds the rest.
    */
   private List<BlobRef> restorePage(
       List<BlobRef> page, BlobRestorer restorer, NodeContext context) {
     Long firstFailureNanos = null;
     while (true) {
       try {
-        List<NodeInfo> stores = listUpStores(context);
+        List<NodeInfo> stores = selectWritableStores(listUpStores(context));
         checkDomainCount(stores, config.getMinCopyCount());
         return restorer.restoreBlobs(selectTargets(page, stores, context));
       } catch (FencelineException e) {
@@ -214,10 +214,16 @@ public final class BackupRestorer {
     }
   }
 
-  private static List<NodeInfo> listUpStores(NodeContext context) {
+  static List<NodeInfo> selectWritableStores(List<NodeStatus> upStores) {
+    return upStores.stream()
+        .filter(store -> !NodeStatus.hasFailedDisk(store.metrics()))
+        .map(NodeStatus::node)
+        .toList();
+  }
+
+  private static List<NodeStatus> listUpStores(NodeContext context) {
     return context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
         .filter(NodeStatus::isUp)
-        .map(NodeStatus::node)
         .toList();
   }
 

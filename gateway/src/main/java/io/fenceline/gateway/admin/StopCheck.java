@@ -19,6 +19,7 @@ import io.fenceline.transport.Request;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -83,13 +84,14 @@ public final class StopCheck {
     List<String> reasons = new ArrayList<>();
     Set<Address> readyAddresses = new HashSet<>();
     for (NodeStatus peer : peers) {
-      Optional<Long> groupCount =
-          askNode(peer.node(), new GetMetrics())
-              .map(metrics -> metrics.get("recovering_group_count"));
-      if (groupCount.isEmpty()) {
+      Map<String, Long> metrics = askNode(peer.node(), new GetMetrics()).orElse(Map.of());
+      Long groupCount = metrics.get("recovering_group_count");
+      if (groupCount == null) {
         reasons.add(peer.node().nodeId() + " is down");
-      } else if (groupCount.get() > 0) {
+      } else if (groupCount > 0) {
         reasons.add(peer.node().nodeId() + " is still recovering");
+      } else if (NodeStatus.hasFailedDisk(metrics)) {
+        reasons.add("The disk of %s has failed".formatted(peer.node().nodeId()));
       } else {
         readyAddresses.add(peer.node().address());
       }

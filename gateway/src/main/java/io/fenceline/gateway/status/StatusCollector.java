@@ -211,16 +211,15 @@ final class StatusCollector {
       warnings.add(
           "%d recomputations disagreed with published windows".formatted(gate.hashMismatchCount()));
     }
+    nodes.stream()
+        .filter(node -> node.isUp() && NodeStatus.hasFailedDisk(node.metrics()))
+        .map(NodeStatus::node)
+        .forEach(node -> warnings.add(formatDiskWarning(node)));
     List<ClusterStatus.Node> described = describeNodes(nodes, gate);
     StoreSpace space = StoreSpace.ofDescribedNodes(described, context.getConfig());
     described.stream()
         .filter(node -> node.state() == ClusterStatus.State.UP)
         .forEach(node -> {
-          if (NodeStatus.hasFailedDisk(node.metrics())) {
-            warnings.add(
-                "The disk of store %s completes no write, so its copies do not count; see its log"
-                    .formatted(node.id()));
-          }
           StoreSpace.findWarning(node).ifPresent(warnings::add);
           StoreSpace.findIndexWarning(node).ifPresent(warnings::add);
         });
@@ -383,6 +382,14 @@ final class StatusCollector {
         ledGroups.stream().map(GroupId::toString).toList(),
         node.failureDomain(),
         metrics);
+  }
+
+  private static String formatDiskWarning(NodeInfo node) {
+    return node.role() == NodeRole.STORE
+        ? "The disk of store %s completes no write, so its copies do not count; see its log"
+            .formatted(node.nodeId())
+        : "The disk of coordinator %s completes no write, so its vote does not count"
+            .formatted(node.nodeId());
   }
 
   private <R> CompletableFuture<Optional<R>> askGroup(GroupRequest<R> request) {

@@ -68,9 +68,12 @@ public final class NodeProcess {
   /** Returns the node's process if it is running or paused. */
   public Optional<ProcessHandle> findProcess() {
     try {
-      long pid = Long.parseLong(Files.readString(getRunFile(".pid")).strip());
+      String pid = Files.readString(getRunFile(".pid")).strip();
       String marker = "@" + getRunFile(".arguments").toRealPath();
-      return ProcessHandle.of(pid)
+      if (pid.isEmpty()) {
+        return findUnrecordedProcess(marker);
+      }
+      return ProcessHandle.of(Long.parseLong(pid))
           .filter(process -> process.info().commandLine().orElse("").contains(marker));
     } catch (NoSuchFileException | NumberFormatException e) {
       return Optional.empty();
@@ -140,6 +143,8 @@ public final class NodeProcess {
       builder.environment().keySet().removeAll(BucketCredentials.VARIABLE_NAMES);
     }
     builder.redirectErrorStream(true).redirectOutput(Redirect.appendTo(getLogFile().toFile()));
+    // An empty pid file says that a process may have started.
+    Files.writeString(getRunFile(".pid"), "");
     Process process = builder.start();
     Files.writeString(getRunFile(".pid"), process.pid() + "\n");
     process.getOutputStream().close();
@@ -155,6 +160,19 @@ public final class NodeProcess {
       Futures.sleep(POLL_INTERVAL);
     }
     return true;
+  }
+
+  /** Records the process of a launcher that was interrupted before it had written the pid. */
+  private Optional<ProcessHandle> findUnrecordedProcess(String marker) throws IOException {
+    Optional<ProcessHandle> found =
+        ProcessHandle.allProcesses()
+            .filter(process ->
+                process.info().arguments().map(List::of).orElse(List.of()).contains(marker))
+            .findFirst();
+    if (found.isPresent()) {
+      Files.writeString(getRunFile(".pid"), found.get().pid() + "\n");
+    }
+    return found;
   }
 
   private void sendSignal(String signalName) {

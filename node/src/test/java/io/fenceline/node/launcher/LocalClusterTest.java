@@ -2,6 +2,7 @@ package io.fenceline.node.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
@@ -14,6 +15,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,23 @@ class LocalClusterTest {
                 .listNodes(NodeRole.STORE))
         .map(NodeSpec::failureDomain)
         .containsExactly("store-1", "store-2", "store-3");
+  }
+
+  @Test
+  void findsNodeWhosePidWasNotWritten() throws IOException {
+    Path runDirectory = Files.createDirectories(directory.getRunDirectory()).toRealPath();
+    Path argumentFile = Files.createFile(runDirectory.resolve("store-1.arguments"));
+    Files.createFile(runDirectory.resolve("store-1.pid"));
+    NodeProcess node = cluster.listNodes(NodeRole.STORE).getFirst();
+    assertThat(node.findProcess()).isEmpty();
+    Process process = new ProcessBuilder("sh", "-c", "read line", "@" + argumentFile).start();
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(node::isRunning);
+
+      assertThat(runDirectory.resolve("store-1.pid")).hasContent(Long.toString(process.pid()));
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @Test

@@ -104,13 +104,17 @@ public final class MembershipProtocol {
     /** The least feature level of the groups that a coordinator leads, or its own. */
     public static final String ACTIVE_LEVEL_METRIC = "active_feature_level";
 
-    /** For how long a store's disk has stalled or failed, without completing a write. */
+    /** For how long a node's disk has stalled or failed, without completing a write. */
     public static final String DISK_STALL_METRIC = "disk_stall_millis";
+
+    /** For how long a store's probe of its disk has been in progress. It moves no copy. */
+    public static final String DISK_PROBE_METRIC = "disk_probe_millis";
 
     private static final long DISK_FAILURE_MILLIS = 10_000;
 
     public static boolean hasFailedDisk(Map<String, Long> metrics) {
-      return metrics.getOrDefault(DISK_STALL_METRIC, 0L) >= DISK_FAILURE_MILLIS;
+      return metrics.getOrDefault(DISK_STALL_METRIC, 0L) >= DISK_FAILURE_MILLIS
+          || metrics.getOrDefault(DISK_PROBE_METRIC, 0L) >= DISK_FAILURE_MILLIS;
     }
 
     /** Counts the failure domains of those {@code nodes} that are in service, and can write. */

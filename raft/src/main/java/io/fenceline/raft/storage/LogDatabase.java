@@ -47,6 +47,7 @@ public final class LogDatabase implements AutoCloseable {
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final RocksDB database;
   private final SyncedSequenceFile syncedSequence;
+  private final WriteProgress writeProgress = new WriteProgress();
   private volatile boolean isReplicated;
   private volatile Consumer<Throwable> failureHandler = _ -> {};
 
@@ -91,6 +92,10 @@ public final class LogDatabase implements AutoCloseable {
     failureHandler = handler;
   }
 
+  public WriteProgress getWriteProgress() {
+    return writeProgress;
+  }
+
   Optional<byte[]> find(Key key) {
     return runOperation(() -> Optional.ofNullable(database.get(key.getBytes())));
   }
@@ -132,6 +137,7 @@ public final class LogDatabase implements AutoCloseable {
   /** Writes atomically, and returns once the write is on the device. */
   void writeDurably(BatchWriter writer) {
     runOperation(() -> {
+      writeProgress.startWrite();
       try (var batch = new WriteBatch()) {
         writer.addWrites(batch);
         database.write(writeOptions, batch);
@@ -139,6 +145,8 @@ public final class LogDatabase implements AutoCloseable {
           syncedSequence.writeSequence(database.getLatestSequenceNumber());
         }
         return true;
+      } finally {
+        writeProgress.finishWrite();
       }
     });
   }

@@ -1,6 +1,7 @@
 package io.fenceline.store.disk;
 
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,6 +23,7 @@ public final class DiskProbe {
   private final TimeSource timeSource;
   private final BooleanSupplier isFull;
   private volatile @Nullable Long firstFailureNanos;
+  private volatile @Nullable Long probeStartNanos;
 
   DiskProbe(Path directory, TimeSource timeSource, BooleanSupplier isFull) {
     file = directory.resolve("probe");
@@ -30,6 +32,7 @@ public final class DiskProbe {
   }
 
   public void probeDisk() {
+    probeStartNanos = timeSource.getMonotonicNanos();
     try (var channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.allocate(1), 0);
@@ -42,7 +45,17 @@ public final class DiskProbe {
         LOGGER.error("Cannot write {}: {}", file, e.toString());
         firstFailureNanos = timeSource.getMonotonicNanos();
       }
+    } finally {
+      probeStartNanos = null;
     }
+  }
+
+  /** Returns for how long the current probe has been in progress, or 0. */
+  public long getPendingMillis() {
+    Long startNanos = probeStartNanos;
+    return startNanos == null
+        ? 0
+        : (timeSource.getMonotonicNanos() - startNanos) / Times.MILLISECOND;
   }
 
   public boolean isFailing() {
