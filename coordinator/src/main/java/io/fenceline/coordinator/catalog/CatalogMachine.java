@@ -225,6 +225,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           revertTargets.getRevertedGenerations(request.knownVersion());
       case CatalogQuery.CountRestoredLegacyRows request ->
           revertTargets.countRestoredLegacyRows(datasets.getGeneration(request.datasetId()));
+      case CatalogQuery.CountRetainedRows request ->
+          revertTargets.countRetainedRows(request.datasetName(), request.generation());
       case CatalogQuery.MayHaveLostHold request ->
           datasets.isRevertedAfter(request.datasetName(), 0)
               || openings.wasEverFed(request.datasetName());

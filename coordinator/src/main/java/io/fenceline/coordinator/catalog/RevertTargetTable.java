@@ -136,22 +136,41 @@ final class RevertTargetTable {
     return entries;
   }
 
-  /** Follows the reverts from the last one back to {@code generation}, which they can skip. */
+  long countRetainedRows(String name, int generation) {
+    return findRetainedBound(readReverts(name), generation, Revert::rowCount, 0);
+  }
+
   private static long findRetainedFrontier(
       NavigableMap<Integer, Revert> reverts,
       int generation,
       ToLongFunction<Target> frontierReader) {
-    long frontier = Long.MAX_VALUE;
+    return findRetainedBound(
+        reverts,
+        generation,
+        revert -> frontierReader.applyAsLong(revert.target()),
+        DatasetInfo.NO_FRONTIER);
+  }
+
+  /**
+   * Follows the reverts from the last one back to {@code generation}, and returns their least
+   * bound, or {@code skippedBound} if they skip that generation.
+   */
+  private static long findRetainedBound(
+      NavigableMap<Integer, Revert> reverts,
+      int generation,
+      ToLongFunction<Revert> boundReader,
+      long skippedBound) {
+    long bound = Long.MAX_VALUE;
     Map.Entry<Integer, Revert> revert = reverts.lastEntry();
     while (revert != null && revert.getKey() > generation) {
       Target target = revert.getValue().target();
       if (target.generation() < generation) {
-        return DatasetInfo.NO_FRONTIER;
+        return skippedBound;
       }
-      frontier = Math.min(frontier, frontierReader.applyAsLong(target));
+      bound = Math.min(bound, boundReader.applyAsLong(revert.getValue()));
       revert = reverts.floorEntry(target.generation());
     }
-    return frontier;
+    return bound;
   }
 
   /** Returns each revert, by the generation that it started. */

@@ -60,6 +60,7 @@ final class ImportAttempt {
   private final ImportFrontiers frontiers;
   private final LegacyRows legacyRows;
   private final long earlierRowCount;
+  private final boolean isUpgraded;
   private final FileSelection files;
   private final Optional<ZeroColumns> zeroColumns;
   private final Set<String> typeNotes;
@@ -86,6 +87,7 @@ final class ImportAttempt {
       Set<String> typeNotes) {
     this.typeNotes = typeNotes;
     this.earlierRowCount = earlierRowCount;
+    this.isUpgraded = isUpgraded;
     this.keyCheck = keyCheck;
     this.authority = authority;
     this.context = context;
@@ -201,7 +203,7 @@ final class ImportAttempt {
                 times -> listStoredSegments(SegmentFilter.ofEventTimes(times)),
                 context::loadSegment,
                 legacyRows,
-                RepeatedCopies.open(context.catalog(), request.dataset()),
+                RepeatedCopies.open(context.catalog(), request.dataset(), isUpgraded),
                 context.workspace()::createScratchSpace),
             isFed());
     Workspace workspace = context.workspace();
@@ -251,7 +253,8 @@ final class ImportAttempt {
         throw newRowError.get();
       }
       sources.checkLateRows();
-      repeats.getRepeatedCopies().storeVersions(context, request.dataset(), checkedRowCount);
+      dataset.ifPresent(
+          info -> repeats.getRepeatedCopies().storeMark(context, info, repeats.hasNewRows()));
       if (!repeats.hasNewRows()) {
         return true;
       }

@@ -219,7 +219,8 @@ record RepeatRules(
       }
       if (matchEarlierVersion(version, outcomes)) {
         if (statesCopiedValue(version)) {
-          repeatedCopies.addVersion(version);
+          repeatedCopies.addVersion(
+              Objects.requireNonNull(lastByKnownTime.get(version.sourceKnownTime())));
         }
         outcomes.skipRow(version);
         return false;

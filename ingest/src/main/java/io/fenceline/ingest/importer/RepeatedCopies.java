@@ -7,12 +7,18 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,62 +29,88 @@ import org.jspecify.annotations.Nullable;
 final class RepeatedCopies {
   private static final String NAMESPACE = "repeated-copies";
   private static final int MAX_HASH_COUNT = 1_024;
+  private static final int MAX_ENTRY_HASH_COUNT = 16 * MAX_HASH_COUNT;
 
   /**
-   * The stored form.
+   * What one import has skipped. It lasts while the dataset has the first {@code rowCount} rows of
+   * {@code generation}, so a revert drops it, and undoing that revert restores it.
    *
-   * @param rowCount every revision below this ordinal counts too. It bounds {@code hashes}
+   * @param hashes empty if they were too many. It then covers every ordinal below {@code rowCount}
    */
-  record Entry(Set<String> hashes, long rowCount) {
-    static final Entry EMPTY = new Entry(Set.of(), 0);
-  }
+  record Mark(int generation, long rowCount, Set<String> hashes) {}
 
-  private final Supplier<Entry> readEntry;
+  /** The stored form. */
+  private record Entry(List<Mark> marks) {}
+
+  private final Supplier<List<Mark>> listCurrentMarks;
   private final Set<String> newHashes = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable Entry storedEntry;
+  private volatile @Nullable List<Mark> currentMarks;
 
-  RepeatedCopies(Supplier<Entry> readEntry) {
-    this.readEntry = readEntry;
+  RepeatedCopies(Supplier<List<Mark>> listCurrentMarks) {
+    this.listCurrentMarks = listCurrentMarks;
   }
 
-  static RepeatedCopies open(CatalogClient catalog, String dataset) {
-    return new RepeatedCopies(() -> decodeEntry(catalog.findEntry(NAMESPACE, dataset)));
+  /** Before feature level 0.7, a revert drops no mark. */
+  static RepeatedCopies open(CatalogClient catalog, String dataset, boolean isUpgraded) {
+    return new RepeatedCopies(() -> {
+      Map<Integer, Long> rowCounts = new HashMap<>();
+      return decodeMarks(catalog.findEntry(NAMESPACE, dataset)).stream()
+          .filter(mark ->
+              !isUpgraded
+                  || mark.rowCount()
+                      <= rowCounts.computeIfAbsent(
+                          mark.generation(),
+                          generation ->
+                              catalog.call(
+                                  new CatalogQuery.CountRetainedRows(dataset, generation))))
+          .toList();
+    });
   }
 
-  void addVersion(RowVersion version) {
-    if (newHashes.size() <= MAX_HASH_COUNT) {
-      newHashes.add(hashVersion(version));
+  void addVersion(RowVersion repeated) {
+    if (!repeated.isStored() || !containsVersion(repeated)) {
+      newHashes.add(hashVersion(repeated));
     }
   }
 
   boolean containsVersion(RowVersion stored) {
-    Entry entry = getStoredEntry();
+    if (newHashes.size() > MAX_HASH_COUNT) {
+      return true;
+    }
     String hash = hashVersion(stored);
-    return stored.getOrdinal() < entry.rowCount()
-        || entry.hashes().contains(hash)
-        || newHashes.contains(hash)
-        || newHashes.size() > MAX_HASH_COUNT;
+    return newHashes.contains(hash)
+        || getCurrentMarks().stream()
+            .anyMatch(mark ->
+                mark.hashes().isEmpty()
+                    ? stored.getOrdinal() < mark.rowCount()
+                    : mark.hashes().contains(hash));
   }
 
-  /** Adds this import's versions to {@code entry}, for a dataset of {@code rowCount} rows. */
-  Entry extendEntry(Entry entry, long rowCount) {
-    Set<String> hashes = new TreeSet<>(entry.hashes());
-    hashes.addAll(newHashes);
-    return hashes.size() > MAX_HASH_COUNT
-        ? new Entry(Set.of(), Math.max(entry.rowCount(), rowCount))
-        : new Entry(hashes, entry.rowCount());
+  /** Returns {@code marks} with that of this import, if it has one. */
+  List<Mark> appendMark(List<Mark> marks, int generation, long rowCount) {
+    if (newHashes.isEmpty()) {
+      return marks;
+    }
+    boolean hasRoom =
+        newHashes.size() <= MAX_HASH_COUNT
+            && marks.stream().mapToInt(mark -> mark.hashes().size()).sum() < MAX_ENTRY_HASH_COUNT;
+    var mark = new Mark(generation, rowCount, hasRoom ? new TreeSet<>(newHashes) : Set.of());
+    return Stream.concat(marks.stream(), Stream.of(mark)).toList();
   }
 
-  /** Precedes the import's commit. An entry without that commit can only cause a refusal. */
-  void storeVersions(IngestContext context, String dataset, long rowCount) {
+  /** Precedes the import's commit. A mark without that commit can only cause a refusal. */
+  void storeMark(IngestContext context, DatasetInfo dataset, boolean hasNewRows) {
+    // A revert that drops the import's own rows drops its mark too.
+    long rowCount = dataset.statistics().rowCount() + (hasNewRows ? 1 : 0);
     while (!newHashes.isEmpty()) {
-      Optional<RegistryEntry> stored = context.catalog().findEntry(NAMESPACE, dataset);
+      Optional<RegistryEntry> stored = context.catalog().findEntry(NAMESPACE, dataset.name());
       try {
         context.callUnfenced(
             new PutEntry(
                 NAMESPACE,
-                dataset,
-                Codec.encode(extendEntry(decodeEntry(stored), rowCount)),
+                dataset.name(),
+                Codec.encode(
+                    new Entry(appendMark(decodeMarks(stored), dataset.generation(), rowCount))),
                 stored.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT),
                 CatalogClient.createRequestId()));
         return;
@@ -90,17 +122,17 @@ final class RepeatedCopies {
     }
   }
 
-  private Entry getStoredEntry() {
-    Entry entry = storedEntry;
-    if (entry == null) {
-      entry = readEntry.get();
-      storedEntry = entry;
+  private List<Mark> getCurrentMarks() {
+    List<Mark> marks = currentMarks;
+    if (marks == null) {
+      marks = listCurrentMarks.get();
+      currentMarks = marks;
     }
-    return entry;
+    return marks;
   }
 
-  private static Entry decodeEntry(Optional<RegistryEntry> entry) {
-    return entry.map(each -> each.decodeValue(Entry.class)).orElse(Entry.EMPTY);
+  private static List<Mark> decodeMarks(Optional<RegistryEntry> entry) {
+    return entry.map(each -> each.decodeValue(Entry.class).marks()).orElse(List.of());
   }
 
   private static String hashVersion(RowVersion version) {

@@ -61,7 +61,7 @@ final class ImportFixture {
   private long rowCount;
   private long stamp = StatedTimes.NO_STAMP;
   private LegacyRows legacyRows = LegacyRows.NONE;
-  private RepeatedCopies.Entry repeatedCopies = RepeatedCopies.Entry.EMPTY;
+  private List<RepeatedCopies.Mark> repeatedCopies = List.of();
   private boolean isBackfill;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
@@ -245,7 +245,7 @@ final class ImportFixture {
       }
     }
     sources.checkLateRows();
-    repeatedCopies = resolver.getRepeatedCopies().extendEntry(repeatedCopies, rowCount);
+    repeatedCopies = resolver.getRepeatedCopies().appendMark(repeatedCopies, 1, rowCount);
     for (EncodedSegment segment : staged) {
       RecordBatch batch =
           storeSegment(

@@ -124,6 +124,13 @@ public sealed interface CatalogQuery {
   /** Tells whether a dataset was ever reverted or fed, at which release 0.4.0 deleted its hold. */
   record MayHaveLostHold(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
 
+  /**
+   * Counts the first rows of a generation that no revert has dropped, or gives {@code
+   * Long.MAX_VALUE} if none has followed it. Part of feature level 0.7.
+   */
+  record CountRetainedRows(String datasetName, int generation)
+      implements CatalogQuery, CatalogRequest<Long> {}
+
   /** Fails as {@link CatalogCommand.CloseDataset} would. */
   record CheckClose(String datasetName) implements CatalogQuery, CatalogRequest<Ack> {}
 

@@ -343,7 +343,7 @@ class RepeatedRowsIT {
   }
 
   @Test
-  void remembersThatAnExportRepeatedACopiedValue() {
+  void remembersThatAnExportRepeatedACopiedValueUntilARevert() {
     BiFunction<String, String, CliResult> importRow =
         (columns, row) -> {
           String text =
@@ -352,12 +352,24 @@ class RepeatedRowsIT {
           Path file = cluster.writeFile("copies.csv", text);
           return cluster.runCli("import", "copies", file, "--missing-columns=keep");
         };
-    importRow.apply("x,y", "2024-01-02T10:00Z,1,false,1,500").requireOutput();
-    importRow.apply("x", "2024-01-04T10:00Z,1,false,2").requireOutput();
+    Runnable importHistory =
+        () -> {
+          importRow.apply("x,y", "2024-01-02T10:00Z,1,false,1,500").requireOutput();
+          importRow.apply("x", "2024-01-04T10:00Z,1,false,2").requireOutput();
+        };
+    String vintage = "2024-01-03T10:00Z,1,false,1,700";
+    importHistory.run();
     importRow.apply("x,y", "2024-01-04T10:00Z,1,false,2,500").requireOutput();
+    assertThat(importRow.apply("x,y", vintage).stderr()).contains("A skipped row");
+    String snapshotId =
+        cluster.runCli("snapshot", "seal", "copies", "--frontier=2024-01-02").requireOutput();
 
-    assertThat(importRow.apply("x,y", "2024-01-03T10:00Z,1,false,1,700").stderr())
-        .contains("A skipped row");
+    cluster.runCli("dataset", "revert", "copies", "--to=empty").requireOutput();
+    importHistory.run();
+    importRow.apply("x,y", vintage).requireOutput();
+
+    cluster.runCli("dataset", "revert", "copies", "--to", snapshotId).requireOutput();
+    assertThat(importRow.apply("x,y", vintage).stderr()).contains("A skipped row");
   }
 
   @Test
