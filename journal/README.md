@@ -178,6 +178,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 ## Checks
 
 - [Running the test suite in parallel](test-suite.md)
+- [A review of the changed tests](review-of-changed-tests.md)
 - [Comparing random flows with an oracle](reference-evaluator.md)
 - [Auditing the engine's fast paths](engine-audit.md)
 - [Deterministic simulation](simulation.md)

@@ -59,3 +59,16 @@ We expected the integration tests to end last. The unit tests did, probably beca
 - **Sharing clusters between API classes.** We expected this to be the largest gain. But each such class already has one cluster for all its methods. The setup and teardown of those 12 classes, with their imports, took 104 of the 5,850 s. Sharing would save under 2%, and would make tests that list all users, datasets or runs depend on their order.
 - **Splitting the longest classes.** The longest took 419 s of its stage's 496 s, so no class decides the total yet. With more JVMs, `DisasterRecoveryIT`, `ObjectStoreIT` and `GatewayHeapIT` would.
 - **Fewer seeds in a module's run.** The slowest module, `engine`, took 109 s in 4 JVMs with all its seeds, including compilation.
+
+## Tests that need a share of the CPU
+
+`StorageLimitsIT` and `FaultTrialIT` had failed at a load average of about 300. They ran on 4 cores beside busy loops, each in its own session, so that a node got at most an equal share.
+
+| Load | `StorageLimitsIT`'s longest method (limit 180 s) | `FaultTrialIT` |
+|---|---|---|
+| CI on 32 cores | 33 s | 97 s |
+| 4 loops for the first 2 to 3 minutes | | 175 and 149 s |
+| 4 loops | | Stopped after 500 s. The load's setup took 6 minutes, before any fault |
+| 16 loops, and both classes at once | 154 s | The setup's import had no answer within 4 minutes, before any fault |
+
+We looked for a stall or a retry without end, and found neither. `StorageLimitsIT`'s 40 imports took about 2 s each, evenly. In `FaultTrialIT`, the one gateway is short of CPU time: it used half a core, and read 42,000 rows in 8 s instead of 0.2 s. The clients repeat a request after 4 s, which adds to that. A third of its 307 samples were SHA-256, probably because test nodes have only the C1 compiler. The original failure's missed deadline did not repeat, and its logs were not kept. No limit was changed.
