@@ -6,9 +6,9 @@ import io.fenceline.core.Times;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,19 +88,21 @@ public record CalendarChange(
         : Long.MAX_VALUE;
   }
 
-  /** Lists the dates of {@code calendar} that this change corrects to have no session. */
+  /** Lists the dates of {@code calendar} that this change corrects to have fewer sessions. */
   public List<LocalDate> listCorrectedClosures(Calendar calendar) {
-    Calendar changed = replaceSessions(calendar);
-    Set<LocalDate> keptDates =
-        Session.listSessions(changed.opens(), changed.closes()).stream()
-            .map(Session::getDate)
-            .collect(Collectors.toSet());
+    Map<LocalDate, Long> oldCounts = countSessionsByDate(calendar);
+    Map<LocalDate, Long> newCounts = countSessionsByDate(replaceSessions(calendar));
     return Session.listSessions(calendar.opens(), calendar.closes()).stream()
         .filter(this::correctsSession)
         .map(Session::getDate)
-        .filter(date -> !keptDates.contains(date))
+        .filter(date -> newCounts.getOrDefault(date, 0L) < oldCounts.getOrDefault(date, 0L))
         .distinct()
         .toList();
+  }
+
+  private static Map<LocalDate, Long> countSessionsByDate(Calendar calendar) {
+    return Session.listSessions(calendar.opens(), calendar.closes()).stream()
+        .collect(Collectors.groupingBy(Session::getDate, Collectors.counting()));
   }
 
   boolean correctsSession(Session session) {

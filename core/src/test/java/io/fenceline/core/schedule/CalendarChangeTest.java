@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.Times;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +31,22 @@ class CalendarChangeTest {
     assertThat(Arrays.copyOfRange(whole.closes(), 3_773, whole.getSessionCount()))
         .isEqualTo(XNYS.closes());
     assertThat(BuiltInCalendars.getChangeKey(whole)).isEqualTo(XNYS.getId());
+  }
+
+  /** East of UTC, a local date's morning and afternoon can lie on two UTC dates. */
+  @Test
+  void updateListsEachDateThatLosesASession() {
+    long[] opens =
+        Stream.of("01T02", "01T22", "02T02", "02T22")
+            .mapToLong(hour -> Times.parse("2024-10-" + hour + ":00Z"))
+            .toArray();
+    var calendar =
+        new Calendar(opens, Arrays.stream(opens).map(open -> open + Times.HOUR).toArray());
+    var closure = new CalendarChange(opens[1], opens[2] + Times.HOUR, new long[0], new long[0], 0);
+
+    assertThat(
+            closure.toUpdate(calendar, Times.parse("2025-01-01")).listCorrectedClosures(calendar))
+        .containsExactly(LocalDate.of(2024, 10, 1), LocalDate.of(2024, 10, 2));
   }
 
   /** Friday 2024-05-31 is closed. Thursday ends the week and month unless it had begun. */

@@ -281,7 +281,7 @@ public final class CalendarRoutes implements RouteGroup {
   private static void refuseRemovedDates(String name, List<LocalDate> dates) {
     Arguments.checkArgument(
         dates.isEmpty(),
-        ("The file lacks the past dates %s%s of calendar %s, and does not show whether they were known in advance."
+        ("The file lacks sessions of the past dates %s%s of calendar %s, and does not show whether they were known in advance."
                 + " Record each unplanned closure with 'fenceline calendar close' first. If the remaining dates were scheduled holidays, pass --holidays")
             .formatted(
                 dates.stream().limit(MAX_LISTED_DATE_COUNT).toList(),
