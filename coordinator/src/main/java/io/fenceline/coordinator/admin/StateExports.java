@@ -23,6 +23,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,12 +33,16 @@ import java.util.concurrent.Executor;
 public final class StateExports {
   private static final int CHUNK_BYTE_COUNT = 4 << 20;
 
+  /** The next export deletes a checkpoint that nobody has read for this long. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
   /** Stores delete no blob that an entry after {@code logIndex} has retired. */
   private record BlobHold(long logIndex, long renewalNanos) {}
 
   private record HoldKey(GroupId groupId, long exportId) {}
 
   private final Map<HoldKey, BlobHold> holds = new ConcurrentHashMap<>();
+  private final Map<Path, Long> readNanosByCheckpoint = new ConcurrentHashMap<>();
   private final RaftHost host;
   private final Address address;
 
@@ -98,14 +103,26 @@ public final class StateExports {
     }
     Path parent = host.getDirectory().getExportDirectory(groupId);
     try {
-      Directories.deleteRecursively(parent);
       Files.createDirectories(parent);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    deleteIdleCheckpoints(parent);
     Path checkpoint = getCheckpoint(groupId, exportId);
+    // A clock that is behind the log gives two exports one id.
+    Directories.deleteRecursively(checkpoint);
     LogOffset logEnd = group.createCheckpoint(checkpoint);
+    readNanosByCheckpoint.put(checkpoint, System.nanoTime());
     return new StateExport(groupId, address, exportId, listFileNames(checkpoint), logEnd);
+  }
+
+  private void deleteIdleCheckpoints(Path parent) {
+    readNanosByCheckpoint
+        .values()
+        .removeIf(readNanos -> System.nanoTime() - readNanos > IDLE_TIMEOUT.toNanos());
+    RaftDirectory.listFiles(parent).stream()
+        .filter(checkpoint -> !readNanosByCheckpoint.containsKey(checkpoint))
+        .forEach(Directories::deleteRecursively);
   }
 
   private Payload readExport(ReadExport request) {
@@ -116,6 +133,7 @@ public final class StateExports {
           "The checkpoint of %s has no file '%s'; another backup may have replaced it"
               .formatted(request.groupId(), request.fileName()));
     }
+    readNanosByCheckpoint.replace(checkpoint, System.nanoTime());
     try (InputStream input = Files.newInputStream(checkpoint.resolve(request.fileName()))) {
       input.skipNBytes(
           Math.min(request.offset(), Files.size(checkpoint.resolve(request.fileName()))));

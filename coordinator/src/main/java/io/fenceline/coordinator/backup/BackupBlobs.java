@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +80,12 @@ final class BackupBlobs implements Closeable {
   /** The packs that may not be readable before the next {@link PackStorage#syncPacks}. */
   private final Set<Pack> newPacks = new HashSet<>();
 
+  /** The packs without a readable list, until {@link #salvageBlob} has searched them. */
+  private final Queue<StoredPack> unlistedPacks = new ArrayDeque<>();
+
+  /** Where damaged packs may have blobs that the index lacks. */
+  private final Map<ContentHash, List<Location>> doubtfulLocations = new HashMap<>();
+
   private BackupPack.@Nullable Writer writer;
 
   /**
@@ -122,6 +129,35 @@ final class BackupBlobs implements Closeable {
     }
   }
 
+  /**
+   * Searches the damaged and retired packs for a blob that no store has, before a commit deletes
+   * them. Returns whether it has stored and marked the blob.
+   */
+  boolean salvageBlob(BlobRef blob) throws IOException {
+    while (!unlistedPacks.isEmpty()) {
+      StoredPack pack = unlistedPacks.remove();
+      if (isStored(pack.name())) {
+        BackupPack.salvageEntries(storage, pack)
+            .forEach(entry -> addDoubtfulLocation(pack.name(), entry));
+      }
+    }
+    ContentHash hash = blob.contentHash();
+    List<Location> locations = new ArrayList<>(doubtfulLocations.getOrDefault(hash, List.of()));
+    index.findLocation(hash).ifPresent(locations::add);
+    for (Location location : locations) {
+      if (location.byteCount() == blob.byteCount() && isStored(location.packName())) {
+        byte[] content =
+            BackupPack.readEntries(storage, location.packName(), List.of(location.toEntry(hash)))
+                .get(hash);
+        if (content != null) {
+          addBlob(blob, content);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   long getUsedCount() {
     return packs.values().stream().mapToLong(pack -> pack.usedCount).sum();
   }
@@ -152,6 +188,7 @@ final class BackupBlobs implements Closeable {
         for (BackupPack.Entry entry : span) {
           if (!intactHashes.contains(entry.hash())) {
             index.deleteLocation(entry.hash());
+            addDoubtfulLocation(pack.name, entry);
             pack.isDamaged = true;
           }
         }
@@ -214,7 +251,20 @@ final class BackupBlobs implements Closeable {
     }
   }
 
+  private void addDoubtfulLocation(String packName, BackupPack.Entry entry) {
+    doubtfulLocations
+        .computeIfAbsent(entry.hash(), _ -> new ArrayList<>())
+        .add(new Location(packName, entry.offset(), entry.byteCount()));
+  }
+
+  private boolean isStored(String packName) {
+    return packs.containsKey(packName) || retiredNames.contains(packName);
+  }
+
   private void loadPack(IndexedPack indexed) {
+    if (indexed.blobByteCount() == 0) {
+      unlistedPacks.add(indexed.pack());
+    }
     var pack = new Pack(indexed.pack().name());
     pack.fileByteCount = indexed.pack().byteCount();
     pack.blobByteCount = indexed.blobByteCount();

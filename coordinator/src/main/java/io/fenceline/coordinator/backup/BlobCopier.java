@@ -8,11 +8,13 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.FencingProtocol;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
 
@@ -27,7 +29,14 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, Los
    *     that every store lacks is added to {@code lost} instead
    */
   List<BlobRef> copyBlobs(List<BlobRef> references) throws IOException {
-    List<BlobRef> missing = references.stream().filter(blob -> !stored.markUsed(blob)).toList();
+    List<BlobRef> missing = new ArrayList<>();
+    for (BlobRef blob : references) {
+      if (stored.markUsed(blob)) {
+        lost.removeBlob(blob);
+      } else {
+        missing.add(blob);
+      }
+    }
     Iterator<Map<BlobRef, byte[]>> batches =
         BlobBatches.splitBlobs(missing, BlobRef::byteCount).stream()
             .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, this::readBlobs))
@@ -40,8 +49,37 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, Los
         lost.removeBlob(blob.getKey());
       }
     }
-    skipped.removeIf(lost::containsBlob);
+    for (BlobRef blob : skipped.stream().filter(lost::containsBlob).toList()) {
+      skipped.remove(blob);
+      if (stored.salvageBlob(blob)) {
+        lost.removeBlob(blob);
+      }
+    }
     return List.copyOf(skipped);
+  }
+
+  /**
+   * Asks the stores for the next lost blob again, and for all if that one has returned. So blobs
+   * that are lost for good cost one read for each call.
+   */
+  void retryLostBlobs() throws IOException {
+    Optional<BlobRef> next = lost.selectNextBlob();
+    if (next.isEmpty()) {
+      return;
+    }
+    try {
+      copyBlobs(List.of(next.get()));
+    } catch (FencelineException e) {
+      // A store that is down must not stop the rounds.
+      if (!e.getErrorCode().isRetryable()) {
+        throw e;
+      }
+    }
+    if (!lost.containsBlob(next.get())) {
+      for (List<BlobRef> groupBlobs : lost.listBlobsByGroup()) {
+        copyBlobs(groupBlobs);
+      }
+    }
   }
 
   private Map<BlobRef, byte[]> readBlobs(List<BlobRef> batch) {

@@ -120,6 +120,7 @@ public final class ContinuousBackup {
       while (true) {
         long startNanos = System.nanoTime();
         completeRound(mirrors, session, history, lineages);
+        copier.retryLostBlobs();
         Futures.sleep(ROUND_INTERVAL.minusNanos(System.nanoTime() - startNanos));
       }
     } finally {

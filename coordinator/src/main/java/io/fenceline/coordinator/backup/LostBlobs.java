@@ -1,18 +1,31 @@
 package io.fenceline.coordinator.backup;
 
 import io.fenceline.core.BlobRef;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The committed blobs that neither a store nor the backup has. Thread-safe. */
 final class LostBlobs {
-  private final Set<BlobRef> blobs = new HashSet<>();
+  private final SequencedSet<BlobRef> blobs = new LinkedHashSet<>();
   private final Set<BlobRef> uncheckedBlobs = new HashSet<>();
 
   synchronized void addBlob(BlobRef blob) {
-    blobs.add(blob);
-    uncheckedBlobs.add(blob);
+    if (blobs.add(blob)) {
+      uncheckedBlobs.add(blob);
+    }
+  }
+
+  /** Returns each blob in turn. */
+  synchronized Optional<BlobRef> selectNextBlob() {
+    Optional<BlobRef> next = blobs.stream().findFirst();
+    next.ifPresent(blobs::addLast);
+    return next;
   }
 
   synchronized boolean containsBlob(BlobRef blob) {
@@ -23,6 +36,10 @@ final class LostBlobs {
   synchronized boolean removeBlob(BlobRef blob) {
     uncheckedBlobs.remove(blob);
     return blobs.remove(blob);
+  }
+
+  synchronized Collection<List<BlobRef>> listBlobsByGroup() {
+    return blobs.stream().collect(Collectors.groupingBy(blob -> blob.blobId().groupId())).values();
   }
 
   synchronized int getBlobCount() {

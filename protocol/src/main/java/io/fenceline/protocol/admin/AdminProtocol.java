@@ -82,7 +82,7 @@ public final class AdminProtocol {
   public record ResetGroup(GroupId groupId) implements Request<Ack> {}
 
   /**
-   * Makes the leader write a checkpoint with every acknowledged entry. It replaces the last one.
+   * Makes the leader write a checkpoint with every acknowledged entry. It deletes the idle ones.
    *
    * @param holdsBlobs makes stores keep the blobs that are retired afterwards, while this
    *     coordinator leads

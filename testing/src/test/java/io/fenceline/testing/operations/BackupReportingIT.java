@@ -9,12 +9,16 @@ import io.fenceline.coordinator.backup.BackupWriter;
 import io.fenceline.coordinator.backup.ContinuousBackup;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.RpcServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,13 +38,7 @@ class BackupReportingIT {
     try (TestCluster cluster = createCluster().withoutFaults().start();
         NodeContext context = openContextWithFastClock(cluster)) {
       long fullTime = new BackupWriter(context, remote).writeBackup().startTime();
-      Thread follower =
-          Thread.ofPlatform()
-              .start(
-                  new FutureTask<>(() -> {
-                    new ContinuousBackup(context, remote).followCluster();
-                    return true;
-                  }));
+      Thread follower = startFollower(context, remote);
       try {
         await().atMost(TIMEOUT).until(() -> remote.readSummary().startTime() > fullTime);
       } finally {
@@ -99,6 +97,53 @@ class BackupReportingIT {
       assertThat(restored.runCli("dataset", "export", "intact").requireOutput())
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void blobThatTheStoresLackIsSalvagedFromItsPackOrCopiedOnceItReturns(@TempDir Path directory)
+      throws Exception {
+    Path damaged = directory.resolve("damaged");
+    var followed = new BackupDirectory(directory.resolve("followed"));
+    try (TestCluster cluster = createCluster().start()) {
+      NodeContext context = cluster.getContext();
+      NodeProcess store = cluster.getNode("store-1");
+      importRow(cluster, "absent", 1);
+      runBackup(cluster, damaged).requireOutput();
+      Path pack = RaftDirectory.listFiles(damaged.resolve("blobs")).getFirst();
+      byte[] content = Files.readAllBytes(pack);
+      content[content.length - 1] ^= 1;
+      Files.write(pack, content);
+      var image = DiskImage.capture(cluster, List.of(store), directory.resolve("image"));
+      cluster.wipeNode(store);
+      cluster.startAllNodes();
+
+      assertThat(new BackupWriter(context, new BackupDirectory(damaged)).writeBackup().blobCount())
+          .isOne();
+
+      long fullTime = new BackupWriter(context, followed).writeBackup(false, true).startTime();
+      Thread follower = startFollower(context, followed);
+      try {
+        await().atMost(TIMEOUT).until(() -> followed.readSummary().startTime() > fullTime);
+        assertThat(followed.readSummary().lostBlobCount()).isOne();
+        image.restoreDisk(store);
+        cluster.startNode(store);
+
+        await().atMost(TIMEOUT).until(() -> followed.readSummary().lostBlobCount() == 0);
+        assertThat(followed.readSummary().blobCount()).isOne();
+      } finally {
+        follower.interrupt();
+        follower.join();
+      }
+    }
+  }
+
+  private static Thread startFollower(NodeContext context, BackupDirectory backup) {
+    return Thread.ofPlatform()
+        .start(
+            new FutureTask<>(() -> {
+              new ContinuousBackup(context, backup).followCluster();
+              return true;
+            }));
   }
 
   private static void importRow(TestCluster cluster, String dataset, int value) {

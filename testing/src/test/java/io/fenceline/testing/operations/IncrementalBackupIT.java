@@ -9,6 +9,7 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
 import io.fenceline.protocol.admin.AdminProtocol.ExportState;
+import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
 import io.fenceline.protocol.admin.AdminProtocol.StateExport;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
@@ -54,6 +55,19 @@ class IncrementalBackupIT {
           .getTransport()
           .call(export.address(), new DeleteExport(GroupId.CATALOG, export.exportId()));
       await().until(() -> status.get().replicatedIndex() > exportedIndex);
+    }
+  }
+
+  @Test
+  void exportStaysReadableBesideAnotherBackups() {
+    try (TestCluster cluster = createCluster().workers(0).withoutFaults().start()) {
+      NodeContext context = cluster.getContext();
+      StateExport first = context.getGroupClient().call(new ExportState(GroupId.CATALOG, false));
+
+      context.getGroupClient().call(new ExportState(GroupId.CATALOG, false));
+
+      var request = new ReadExport(GroupId.CATALOG, first.exportId(), "CURRENT", 0);
+      assertThat(context.getTransport().call(first.address(), request).getByteCount()).isPositive();
     }
   }
 
