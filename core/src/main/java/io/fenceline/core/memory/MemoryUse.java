@@ -42,8 +42,11 @@ public enum MemoryUse {
 
   // Limits that their owners enforce without charging the account.
 
-  /** The cells that the records of one bar revise. */
-  REVISED_CELLS(50),
+  /**
+   * The revised cells that one task's own aggregator is folding. It is below the limit of live
+   * work, of which the feed always has a part, so that a task reaches it instead of retrying.
+   */
+  REVISED_CELLS(37.5),
   /** A worker's compiled flows, and separately their fragments and their joint columns. */
   CACHED_PLANS(5),
   /** The distinct string values of one aggregator. */

@@ -21,18 +21,24 @@ import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.PastSteps;
+import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.Series;
+import io.fenceline.engine.bars.live.StepEvaluator;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.generator.TestSegments;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each key has 4 records in each bar. One step corrects every cell, and a later one a single cell.
@@ -49,6 +55,7 @@ class RevisionMemoryTest {
       Map.of(Series.of(plan, 0, true), Demand.listDemands(plan).getFirst());
   private final TestSegments segments = new TestSegments();
   private final Map<String, Recording> recordings = Map.of("trades", createRecording());
+  private final Map<String, Recording> steadyCorrections = createSteadyCorrections();
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
   private final Map<Long, BarUpdate> updates = new HashMap<>();
   private long reservedByteCount;
@@ -89,6 +96,67 @@ class RevisionMemoryTest {
 
     assertThat(readRevisions(DENSE_STEP)).hasSize(KEY_COUNT * BAR_COUNT);
     assertThat(reservedByteCount).isZero();
+  }
+
+  /** All 60 corrections of the lookback have 1.1 million revisions, and those of a step 20,000. */
+  @ParameterizedTest
+  @CsvSource({
+    "'ts_sum(latest(trades.size, 1d), 100)', 19000",
+    "'ts_sum(latest(trades.size, 1d), 100) + ts_sum(first_release(latest(trades.size, 1d)), 3)', 19567"
+  })
+  void aReplayHoldsOnlyTheRevisionsOfTheStepsThatItEvaluates(String expression, double expected) {
+    var replay =
+        new PrivateAggregator(
+            AggregatorFixture.compileOutput(expression),
+            190,
+            createContext(5_000_000),
+            steadyCorrections);
+
+    StepEvaluator evaluator = replay.createEvaluator(new StateCursor(), _ -> {});
+
+    assertThat(evaluator.evaluateWindow(190).columns()[0])
+        .hasSize(KEY_COUNT)
+        .containsOnly(expected);
+  }
+
+  @Test
+  void reservesTheRevisionsOfEachSeriesOfAScanOnlyWithinItsOwnHorizon() {
+    Plan twoSeries =
+        AggregatorFixture.compileOutput("latest(trades.size, 1d) + latest(trades.size * 2, 1d)");
+    Series longSeries = Series.of(twoSeries, 0, true);
+    Map<Series, Demand> longDemand = Map.of(longSeries, new Demand(null, 100));
+    Map<Series, Demand> bothDemands = new LinkedHashMap<>(longDemand);
+    bothDemands.put(Series.of(twoSeries, 1, true), new Demand(null, 1));
+    assertThat(Series.groupByScan(bothDemands)).hasSize(1);
+
+    assertThat(measurePeakBytes(bothDemands)).isLessThan(measurePeakBytes(longDemand) * 5 / 4);
+  }
+
+  private long measurePeakBytes(Map<Series, Demand> scanDemands) {
+    peakByteCount = 0;
+    new LiveAggregator(
+            createContext(Long.MAX_VALUE),
+            scanDemands,
+            steadyCorrections,
+            180 * SECOND,
+            (_, _) -> {})
+        .advanceTo(183 * SECOND);
+    return peakByteCount;
+  }
+
+  /** Each key has one record, which the seconds 131 to 190 each correct to their number. */
+  private Map<String, Recording> createSteadyCorrections() {
+    var rows = new RecordBatchBuilder(SCHEMA);
+    for (int key = 0; key < KEY_COUNT; key++) {
+      rows.addRow("K" + key, SECOND, 0, SECOND, false).setLong(0, 1);
+      for (long second = 131; second <= 190; second++) {
+        rows.addRow("K" + key, SECOND, 0, second * SECOND, false).setLong(0, second);
+      }
+    }
+    segments.addSegment("corrected", SegmentWriter.write(rows.build()));
+    return Map.of(
+        "trades",
+        Recording.of(segments.getManifests().get("corrected"), Long.MAX_VALUE, Long.MIN_VALUE));
   }
 
   @Test
@@ -135,7 +203,7 @@ class RevisionMemoryTest {
     BarBlock block = BarBlockComputer.computeBlocks(group, corrected, reserver).getFirst();
 
     assertThat(byteCounts).hasSize(2);
-    assertThat(byteCounts.getLast() - byteCounts.getFirst()).isGreaterThan(16L * 120 * 2_000);
+    assertThat(byteCounts.getLast() - byteCounts.getFirst()).isGreaterThan(24L * 120 * 2_000);
     BarBlock expected = BarBlockComputer.computeBlocks(group, corrected).getFirst();
     assertThat(block.getMemory().mismatch(expected.getMemory())).isEqualTo(-1);
   }

@@ -166,12 +166,18 @@ final class ScanPool implements AutoCloseable {
 
     @Override
     public void reserveBytes(long byteCount) {
+      reserveWithPeak(byteCount, byteCount);
+    }
+
+    @Override
+    public void reserveWithPeak(long byteCount, long peakByteCount) {
       // A scan can start again, and must not wait for memory while it holds some.
       core.close();
       close();
       try (var _ = Trace.enterPhase(Phase.MEMORY)) {
         reservation.growTo(
-            Math.max(byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+            Math.max(
+                peakByteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
       }
       core.acquireCore();
     }

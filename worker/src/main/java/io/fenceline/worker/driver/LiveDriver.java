@@ -39,14 +39,24 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   /** A stream that is further behind catches up before it subscribes. */
   private static final int MAX_JOIN_LAG_BARS = 256;
 
+  /** The blocks of {@link BarSupply#BLOCKS_OR_REPLAY} do not fit the workers' memory. */
+  private static final class BlockShortageException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    BlockShortageException(FencelineException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   @Override
   public void computeWindows(TaskContext task) {
     boolean isShared = true;
     boolean isRefused = false;
+    boolean hasBlockShortage = false;
     while (!task.getOutput().isComplete()) {
       long firstWindow = task.getOutput().getNextWindow();
       try {
-        followFeed(task, isShared, isRefused);
+        followFeed(task, isShared, isRefused, hasBlockShortage);
       } catch (StepSubscription.StepsUnavailableException e) {
         LOGGER.info(
             "Run {} catches up from the recording: {}", task.getRun().runId(), e.getMessage());
@@ -54,6 +64,10 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
           task.sleepUntil(System.nanoTime() + RETRY_NANOS);
         }
         isRefused = true;
+      } catch (BlockShortageException e) {
+        // Each further scan would take seconds to fail, in which the hosts drop the next steps.
+        LOGGER.info("Run {} folds its own bars: {}", task.getRun().runId(), e.getMessage());
+        hasBlockShortage = true;
       } catch (StepSubscription.SeriesFailure failure) {
         // A shared series covers other streams' keys and aggregates, so its errors are not the
         // run's.
@@ -75,8 +89,9 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     }
   }
 
-  private void followFeed(TaskContext task, boolean isShared, boolean isRefused) {
-    BarSupply supply = catchUp(task, isRefused);
+  private void followFeed(
+      TaskContext task, boolean isShared, boolean isRefused, boolean hasBlockShortage) {
+    BarSupply supply = catchUp(task, isRefused, hasBlockShortage);
     if (task.getOutput().isComplete()) {
       return;
     }
@@ -100,7 +115,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   }
 
   /** Computes windows until the stream is near the frontier, and returns its lookback's supply. */
-  private BarSupply catchUp(TaskContext task, boolean isRefused) {
+  private BarSupply catchUp(TaskContext task, boolean isRefused, boolean hasBlockShortage) {
     Plan plan = task.getPlan();
     Schedule schedule = plan.getSchedule();
     TaskOutput output = task.getOutput();
@@ -115,6 +130,9 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
               output.getLastWindow(),
               schedule.findLastSealedWindow(LiveInputs.findFrontier(manifests)));
       BarSupply supply = BarSupply.chooseSupply(plan, nextWindow, manifests, isRefused);
+      if (hasBlockShortage && supply == BarSupply.BLOCKS_OR_REPLAY) {
+        supply = BarSupply.REPLAY;
+      }
       if (lastWindow <= nextWindow
           || schedule.getLastBarOfWindow(lastWindow) - schedule.getLastBarOfWindow(nextWindow)
               <= Math.max(
@@ -128,7 +146,6 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
 
   private void computeWindowsThrough(TaskContext task, long lastWindow, BarSupply supply) {
     callWithSupply(
-        task,
         supply,
         usesReplay -> {
           if (usesReplay) {
@@ -147,7 +164,6 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
 
   private BarLoader.LoadedBars loadLookback(TaskContext task, long window, BarSupply supply) {
     return callWithSupply(
-        task,
         supply,
         usesReplay ->
             usesReplay
@@ -156,17 +172,14 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   }
 
   /** {@code reader} gets whether to replay the recording instead of reading blocks. */
-  private static <T> T callWithSupply(
-      TaskContext task, BarSupply supply, Function<Boolean, T> reader) {
+  private static <T> T callWithSupply(BarSupply supply, Function<Boolean, T> reader) {
     try {
       return reader.apply(supply == BarSupply.REPLAY);
     } catch (FencelineException e) {
       if (supply != BarSupply.BLOCKS_OR_REPLAY || !BarLoader.isShortage(e)) {
         throw e;
       }
-      LOGGER.info("Run {} folds its own bars: {}", task.getRun().runId(), e.getMessage());
-      task.releaseState();
-      return reader.apply(true);
+      throw new BlockShortageException(e);
     }
   }
 

@@ -140,21 +140,31 @@ final class FeedMemory {
 
   /** Returns an empty holder for an aggregator or a mirror. */
   Holder openLastingHolder() {
-    return new Holder(/* isLasting= */ true);
+    return new Holder(/* isLasting= */ true, Long.MAX_VALUE);
   }
 
   /** Returns an empty holder for brief work, of up to {@link #getMaxWorkByteCount}. */
   Holder openWorkHolder() {
-    return new Holder(/* isLasting= */ false);
+    return new Holder(/* isLasting= */ false, getMaxWorkByteCount());
+  }
+
+  /**
+   * Returns an empty holder for the revisions of due steps. Its limit is higher, because a refusal
+   * makes every stream that reads them rebuild its state.
+   */
+  Holder openRevisionHolder() {
+    return new Holder(/* isLasting= */ false, maxStepByteCount / 2);
   }
 
   /** The heap of one aggregator, mirror or computation. Thread-safe. */
   final class Holder implements HeapReserver, AutoCloseable {
     private final boolean isLasting;
+    private final long maxByteCount;
     private long byteCount;
     private boolean isClosed;
 
-    private Holder(boolean isLasting) {
+    private Holder(boolean isLasting, long maxByteCount) {
+      this.maxByteCount = maxByteCount;
       this.isLasting = isLasting;
     }
 
@@ -217,9 +227,7 @@ final class FeedMemory {
         if (isClosed) {
           return growth <= 0;
         }
-        if (growth > 0
-            && ((!isLasting && newByteCount > getMaxWorkByteCount())
-                || growth > computeFreeBytes(isNewWork))) {
+        if (growth > 0 && (newByteCount > maxByteCount || growth > computeFreeBytes(isNewWork))) {
           return false;
         }
         byteCount = newByteCount;

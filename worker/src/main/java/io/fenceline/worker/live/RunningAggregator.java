@@ -87,7 +87,7 @@ final class RunningAggregator {
     HostServices services = loader.services();
     this.keys = keys;
     heap = services.heap().openLastingHolder();
-    revisionHeap = services.heap().openWorkHolder();
+    revisionHeap = services.heap().openRevisionHolder();
     downloadHeap = services.heap().openWorkHolder();
     allocator = services.memory().openAllocator();
     try {

@@ -99,6 +99,15 @@ class FeedMemoryTest {
   }
 
   @Test
+  void theRevisionsOfDueStepsMayTakeMoreThanOtherWork() {
+    assertThat(memory.openWorkHolder().tryAddBytes(1_001)).isFalse();
+    FeedMemory.Holder revisions = memory.openRevisionHolder();
+
+    assertThat(revisions.tryAddBytes(2_000)).isTrue();
+    assertThat(revisions.tryAddBytes(1)).isFalse();
+  }
+
+  @Test
   void failsWorkThatCanNeverFit() {
     assertThatThrownBy(() -> memory.openLastingHolder().resize(9_000, true, "An aggregator"))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.LIMIT_EXCEEDED);

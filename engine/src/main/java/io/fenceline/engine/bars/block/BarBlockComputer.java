@@ -74,7 +74,9 @@ public final class BarBlockComputer {
       return blocks;
     }
     // A scan must not wait for memory while it holds some, so it has only counted the rest.
-    reserver.reserveBytes(byteCount + revisions.getCount() * ScanRevisions.REVISION_BYTE_COUNT);
+    reserver.reserveWithPeak(
+        byteCount + revisions.getCount() * ScanRevisions.REVISION_BYTE_COUNT,
+        byteCount + revisions.getCount() * ScanRevisions.PEAK_REVISION_BYTE_COUNT);
     return foldBlocks(
         group,
         segments,

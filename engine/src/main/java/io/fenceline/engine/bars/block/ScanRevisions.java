@@ -7,6 +7,9 @@ package io.fenceline.engine.bars.block;
 final class ScanRevisions {
   static final int REVISION_BYTE_COUNT = 16;
 
+  /** While a block is encoded, it holds each revision a second time. */
+  static final int PEAK_REVISION_BYTE_COUNT = REVISION_BYTE_COUNT + Integer.BYTES + Double.BYTES;
+
   /** The first chunk is part of a scan's buffers. */
   private static final int CHUNK_REVISION_COUNT = 1 << 17;
 

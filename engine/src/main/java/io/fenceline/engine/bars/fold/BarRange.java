@@ -19,8 +19,20 @@ public final class BarRange {
   private final int stepCount;
   private final long lastAsOfTime;
 
+  /** Every step sees what is known by this time. */
+  private final long restatedTime;
+
   /** Creates a range whose revisions are followed for {@code horizon} steps after its last bar. */
   public BarRange(Schedule schedule, long firstBar, int barCount, int horizon) {
+    this(schedule, firstBar, barCount, horizon, Long.MIN_VALUE);
+  }
+
+  /**
+   * Creates a range whose steps before {@code restatedTime} all see the records as of that time. So
+   * their bars are first released with their restated values, and those steps have no revisions.
+   */
+  public BarRange(Schedule schedule, long firstBar, int barCount, int horizon, long restatedTime) {
+    this.restatedTime = restatedTime;
     this.schedule = schedule;
     this.firstBar = firstBar;
     boundaries = new long[barCount + 1];
@@ -39,6 +51,7 @@ public final class BarRange {
     boundaries = new long[] {afterTime, throughTime};
     stepCount = 0;
     lastAsOfTime = Long.MIN_VALUE;
+    restatedTime = Long.MIN_VALUE;
   }
 
   /** Returns a range without steps whose only bar covers (afterTime, throughTime]. */
@@ -91,7 +104,7 @@ public final class BarRange {
 
   /** Returns the first step that sees {@code knownTime}, or {@link #NEVER}. */
   public int findStep(long knownTime) {
-    if (knownTime <= getAsOfTime(0)) {
+    if (knownTime <= getAsOfTime(0) || knownTime <= restatedTime) {
       return 0;
     }
     return knownTime > lastAsOfTime

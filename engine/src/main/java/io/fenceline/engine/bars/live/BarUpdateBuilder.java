@@ -64,6 +64,12 @@ final class BarUpdateBuilder {
     }
   }
 
+  void ensureRevisionCapacity(int revisionCount) {
+    revisedSlots.ensureCapacity(revisionCount);
+    revisedValues.ensureCapacity(revisionCount);
+    revisionAges.ensureCapacity(revisionCount);
+  }
+
   int getRevisionCount() {
     return revisedSlots.size();
   }

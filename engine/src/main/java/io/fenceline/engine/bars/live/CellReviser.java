@@ -1,8 +1,5 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.engine.bars.fold.BarRange;
@@ -25,12 +22,11 @@ final class CellReviser {
   private static final int MAX_CHANGE_COUNT = 500_000;
 
   /** A revised cell in a hash table that grows, and its copies while its step is built. */
-  private static final int REVISION_BYTE_COUNT = 96;
+  private static final int REVISION_BYTE_COUNT = 64;
 
   /** A hash table that has grown beyond this is freed after its step. */
   private static final int RETAINED_REVISION_COUNT = 2048;
 
-  private final long maxRevisionCount;
   private final RevisionReservation reservation;
   private final Schedule schedule;
 
@@ -38,6 +34,9 @@ final class CellReviser {
   private final PartCache partCache = new PartCache();
 
   private final List<String> datasetNames;
+
+  /** For each aggregate, the greatest age of a bar whose revisions are kept. */
+  private final int[] horizons;
 
   /** How long before a bar's start each aggregate reads each dataset, or -1. */
   private final long[][] reaches;
@@ -71,9 +70,8 @@ final class CellReviser {
   private long endBar;
   private long lookbackStart;
 
-  /** The {@code shardCount} revisers of a group share one limit. */
-  CellReviser(List<Series> group, AggregatorViews views, int shardCount) {
-    maxRevisionCount = MemoryUse.REVISED_CELLS.getLimit() / REVISION_BYTE_COUNT / shardCount;
+  CellReviser(List<Series> group, int[] horizons, AggregatorViews views) {
+    this.horizons = horizons;
     reservation = new RevisionReservation(views.context().revisionHeap(), REVISION_BYTE_COUNT);
     schedule = group.getFirst().schedule();
     datasetNames = group.getFirst().findReaches().keySet().stream().map(Input::name).toList();
@@ -153,6 +151,7 @@ final class CellReviser {
    */
   void moveRevisionsTo(List<BarUpdateBuilder> updates) {
     for (int index = 0; index < updates.size(); index++) {
+      updates.get(index).ensureRevisionCapacity(revisions.get(index).size());
       for (Long2DoubleMap.Entry entry : Long2DoubleMaps.fastIterable(revisions.get(index))) {
         long cell = entry.getLongKey();
         updates
@@ -180,12 +179,6 @@ final class CellReviser {
     long revisionCount = 0;
     for (Long2DoubleOpenHashMap cells : revisions) {
       revisionCount += cells.size();
-    }
-    if (revisionCount > maxRevisionCount) {
-      throw new FencelineException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The records that became known during one bar revise at least %d cells of the lookback, but the worker's heap allows %d. Shorten the lookback or max_age, use a batch run or raise --worker-heap"
-              .formatted(revisionCount, maxRevisionCount));
     }
     return reservation.tryResize(revisionCount);
   }
@@ -275,7 +268,9 @@ final class CellReviser {
     }
     for (int index = 0; index < revisions.size(); index++) {
       double value = aggregator.takeValue(index, slot);
-      if (!aggregator.isAlwaysNull(index) && readsChange(index, range)) {
+      if (bar >= endBar - horizons[index]
+          && !aggregator.isAlwaysNull(index)
+          && readsChange(index, range)) {
         revisions.get(index).put(packCell(slot, bar), value);
       }
     }

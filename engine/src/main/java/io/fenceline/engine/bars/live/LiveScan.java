@@ -75,7 +75,7 @@ final class LiveScan {
     maxHorizon = Arrays.stream(horizons).max().orElseThrow();
     selection = views.context().keys().selectKeys(requireNonNull(demands.get(first)).keys());
     openBar = new OpenBar(group, views);
-    reviser = new CellReviser(group, views, shardCount);
+    reviser = new CellReviser(group, horizons, views);
     Upstream upstream = first.aggregate().input().upstream();
     var usage = new InputUsage(group.stream().map(Series::aggregate).toList());
     upstreamSchedule = upstream == null || usage.hasJoins() ? null : upstream.getSchedule();

@@ -61,7 +61,15 @@ public final class PastSteps {
   /** The revisions that it has found for steps that it has yet to pass on. */
   private final RevisionReservation pendingRevisions;
 
-  PastSteps(AggregatorViews views, Map<Series, Demand> demands, long maxRangeCellCount) {
+  private final long restatedTime;
+
+  /** Earlier steps than {@code restatedTime} have the cells as of that time, and no revisions. */
+  PastSteps(
+      AggregatorViews views,
+      Map<Series, Demand> demands,
+      long maxRangeCellCount,
+      long restatedTime) {
+    this.restatedTime = restatedTime;
     this.maxRangeCellCount = maxRangeCellCount;
     this.views = views;
     this.demands = demands;
@@ -89,7 +97,7 @@ public final class PastSteps {
       LiveAggregator.Listener listener) {
     AggregatorViews views =
         AggregatorViews.loadViews(context, demands, firstBars, recordings, time);
-    var steps = new PastSteps(views, demands, maxRangeCellCount);
+    var steps = new PastSteps(views, demands, maxRangeCellCount, Long.MIN_VALUE);
     Series.groupByScan(demands).forEach(group -> steps.computeSteps(group, firstBars, listener));
   }
 
@@ -242,9 +250,13 @@ public final class PastSteps {
     return createRange(series, firstBar, barCount, endStep);
   }
 
-  private static BarRange createRange(Series series, long firstBar, int barCount, long endStep) {
+  private BarRange createRange(Series series, long firstBar, int barCount, long endStep) {
     return new BarRange(
-        series.schedule(), firstBar, barCount, Math.toIntExact(endStep - firstBar - barCount));
+        series.schedule(),
+        firstBar,
+        barCount,
+        Math.toIntExact(endStep - firstBar - barCount),
+        restatedTime);
   }
 
   private double estimateRowCount(Series series, long firstBar, int barCount) {

@@ -3,7 +3,9 @@ package io.fenceline.engine.bars.live;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.engine.state.StateCursor;
+import io.fenceline.flow.plan.FirstReleaseSeparation;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
-/** An aggregator for one plan alone, as in a replay. It reads no cached bars. Not thread-safe. */
+/**
+ * An aggregator for one plan alone, as in a replay. It reads no cached bars. The bars before the
+ * first step that the plan evaluates are already restated in its source. Not thread-safe.
+ */
 public final class PrivateAggregator {
   private final Plan plan;
   private final long firstStep;
@@ -63,8 +68,25 @@ public final class PrivateAggregator {
                 requireNonNull(indexes.get(series))
                     .forEach(index -> addUpdate(index, series, update, context.keys().listKeys())));
     pastSteps =
-        new PastSteps(aggregator.getViews(), demands, memory.getMaxRangeCellCount(demands.size()));
+        new PastSteps(
+            aggregator.getViews(),
+            demands,
+            memory.getMaxRangeCellCount(demands.size()),
+            findRestatedTime());
     aggregator.computePastSteps(pastSteps);
+  }
+
+  /**
+   * Returns the as-of time of the last step that no evaluator distinguishes from the steps before
+   * it. Under a late feed, each of those can revise every cell of the lookback.
+   */
+  private long findRestatedTime() {
+    Schedule schedule = plan.getSchedule();
+    long step =
+        firstStep - 1 - NodeGraph.findReleaseHistory(FirstReleaseSeparation.of(plan).plan());
+    return step < schedule.getFirstBar()
+        ? Long.MIN_VALUE
+        : schedule.getBarEnd(step) + schedule.getDelay();
   }
 
   private void addUpdate(int aggregateIndex, Series series, BarUpdate update, String[] keys) {
