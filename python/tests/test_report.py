@@ -3,6 +3,7 @@ import pandas as pd
 import pytest
 
 import fenceline
+from fenceline.results import fetch_filters
 
 FLOW = "input scored\nbar 1d\noutput score = last(scored.score)\noutput ret = last(scored.ret)"
 
@@ -95,6 +96,46 @@ def test_report_refuses_a_filter_that_empties_a_window(client, scored_run, day):
     with pytest.warns(UserWarning) as caught:
         mixed.plot_report("score", "ret")
     assert any("comes from an input flow" in str(warning.message) for warning in caught)
+
+
+def test_report_of_an_alias_has_the_filters_of_its_earlier_versions(client, scored_run):
+    client.run_flow(f"flow moved\n{FLOW}\nfilter day_of_week() != 2")
+    client.set_alias("moved@1", "production")
+    client.run_flow(f"flow moved\n{FLOW}\nfilter day_of_week() != 9")
+    client.set_alias("moved@2", "production")
+    client.run_flow(f"flow moved\n{FLOW}")
+    client.set_alias("moved@3", "production")
+    # The filtered version of this alias is replaced before its first window.
+    for version in (3, 1, 3):
+        client.set_alias(f"moved@{version}", "staging")
+
+    with pytest.raises(fenceline.InvalidRequestError, match=r"1 windows .* filter"):
+        client.get_results("moved@production").plot_report("score", "ret")
+    assert not fetch_filters(client.get_results("moved@staging")).has_any
+
+
+def test_report_omits_the_windows_without_input_of_a_filtered_flow(client, scored_run):
+    times = pd.bdate_range("2024-01-02", periods=10, tz="UTC").repeat(2)
+    frame = pd.DataFrame(
+        {"symbol": ["A", "B"] * 10, "event_time": times, "score": [1, 2] * 10, "ret": 0.01}
+    )
+    client.import_frame("weekdays", frame.assign(known_time=times))
+    client.seal_snapshot("weekdays")
+    flow = FLOW.replace("scored", "weekdays")
+    expected = client.run_flow(flow).plot_report("score", "ret").windows
+    filtered = client.run_flow(f"flow screened\n{flow}\nfilter ret > -1")
+    reader = client.run_flow(
+        FLOW.replace("input scored", 'input "screened@1" as scored'),
+    )
+
+    for run in (filtered, reader):
+        with pytest.warns(UserWarning, match="4 windows .* no records"):
+            pd.testing.assert_frame_equal(run.plot_report("score", "ret").windows, expected)
+    # Fridays and Mondays adjoin the windows without input.
+    for day in (4, 7):
+        emptied = client.run_flow(f"{flow}\nfilter day_of_week() != {day}")
+        with pytest.raises(fenceline.InvalidRequestError, match="filter"):
+            emptied.plot_report("score", "ret")
 
 
 def test_summary_has_the_params_and_statistics_of_each_run(client, scored_run):

@@ -1,7 +1,9 @@
 """Evaluates a signal against the returns that followed it. Needs pandas, and Matplotlib to plot."""
 
 import warnings
+from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import groupby
 from typing import TYPE_CHECKING
 
 from fenceline.errors import InvalidRequestError
@@ -23,11 +25,15 @@ class SignalReport:
 
 @dataclass(frozen=True)
 class SignalRows:
-    """If there is any filter, `window_ends` has all published windows, also those without rows."""
+    """If there is any filter, `window_ends` has all published windows, also those without rows.
+
+    `has_records(start, end)` tells whether a dataset of the flow has an event time in (start, end].
+    """
 
     rows: "pd.DataFrame"
     filters: RowFilters
     window_ends: list[str]
+    has_records: Callable[[str, str], bool]
 
 
 def create_report(
@@ -78,20 +84,39 @@ def _check_empty_windows(source: SignalRows, signals: "pd.DataFrame", signal: st
     import pandas as pd
 
     first_signal_time = signals.dropna(how="all").index.min()
-    empty_ends = pd.to_datetime(source.window_ends, utc=True, format="ISO8601").difference(
-        signals.index
-    )
-    held_ends = empty_ends[empty_ends > first_signal_time]
+    ends = pd.to_datetime(source.window_ends, utc=True, format="ISO8601")
+    is_empty = ~ends.isin(signals.index) & (ends > first_signal_time)
+    held_ends = ends[is_empty]
     if held_ends.empty:
         return
     problem = f"{len(held_ends)} windows after the first signal, from {held_ends[0]}, have no rows."
-    if source.filters.removes_rows:
-        raise _create_filter_error(problem, signal)
-    warnings.warn(
-        f"{problem} The report omits them. If the output of returns comes from an input flow, that"
-        " flow's filter can hide a loss, so compute it from a dataset",
-        stacklevel=5,
-    )
+    if not source.filters.removes_rows:
+        advice = (
+            "If the output of returns comes from an input flow, that flow's filter can hide a loss,"
+            " so compute it from a dataset"
+        )
+    elif (gap := _find_gap_with_records(source, is_empty.tolist())) is not None:
+        raise _create_filter_error(
+            f"{problem} The flow's datasets have records in ({gap[0]}, {gap[1]}]. If the market"
+            " was closed then, add a calendar statement.",
+            signal,
+        )
+    else:
+        advice = (
+            "The flow's datasets have no records in them, so they count as holidays. A filter can"
+            " still hide a loss that arrives late. A calendar statement removes such windows"
+        )
+    warnings.warn(f"{problem} The report omits them. {advice}", stacklevel=5)
+
+
+def _find_gap_with_records(source: SignalRows, is_empty: list[bool]) -> tuple[str, str] | None:
+    """Return the first range (start, end] of consecutive empty windows that has input records."""
+    for is_gap, group in groupby(range(len(is_empty)), key=is_empty.__getitem__):
+        indices = list(group)
+        gap = source.window_ends[max(indices[0] - 1, 0)], source.window_ends[indices[-1]]
+        if is_gap and source.has_records(*gap):
+            return gap
+    return None
 
 
 def _create_filter_error(problem: str, signal: str) -> InvalidRequestError:

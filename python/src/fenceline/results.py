@@ -1,7 +1,8 @@
 """Reads published windows and stored records."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
+from functools import cache
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
@@ -181,7 +182,25 @@ def fetch_signal_rows(results: Results, columns: Sequence[str] | None = None) ->
     filters = fetch_filters(results)
     # These precede the rows, so that a window that is published in between does not seem empty.
     window_ends = list(results.get_hashes()) if filters.has_any else []
-    return SignalRows(results.select_rows(columns=columns).to_pandas(), filters, window_ends)
+    rows = results.select_rows(columns=columns).to_pandas()
+    return SignalRows(rows, filters, window_ends, _create_record_test(results._transport, filters))
+
+
+def _create_record_test(transport: Transport, filters: RowFilters) -> Callable[[str, str], bool]:
+    """Return the function `SignalRows.has_records` for the datasets of `filters`."""
+
+    @cache
+    def fetch_frontier(dataset: str) -> Time | None:
+        return transport.fetch_json(Request(build_path("datasets", dataset))).get("frontier")
+
+    def has_records(dataset: str, start: str, end: str) -> bool:
+        query = {"as_of": fetch_frontier(dataset), "from": start, "to": end}
+        path = build_path("datasets", dataset, "records")
+        download = Download(transport, path, query, _COMPUTE_TIMEOUT_SECONDS)
+        # A dataset without a frontier cannot be read, so it may have records.
+        return query["as_of"] is None or download.to_arrow().num_rows > 0
+
+    return lambda start, end: any(has_records(name, start, end) for name in filters.datasets)
 
 
 def _select_cells(keys: Sequence[str] | None, columns: Sequence[str] | None) -> Json:

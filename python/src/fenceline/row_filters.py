@@ -14,10 +14,12 @@ class RowFilters:
 
     `removes_rows` tells whether it has a filter, or only reads flows whose rows are so removed.
     `has_filtered_input` tells whether any flow that it reads, directly or not, has a filter.
+    `datasets` has the names of the datasets that it reads, directly or not.
     """
 
     removes_rows: bool = False
     has_filtered_input: bool = False
+    datasets: frozenset[str] = frozenset()
 
     @property
     def has_any(self) -> bool:
@@ -25,7 +27,7 @@ class RowFilters:
 
 
 def fetch_row_filters(transport: Transport, source: str) -> RowFilters:
-    """`source` is a run id, or a flow's version or alias."""
+    """`source` is a run id, a flow's version, or an alias, which has its versions' filters."""
 
     @cache
     def fetch_run_filters(run_id: str) -> RowFilters:
@@ -37,9 +39,34 @@ def fetch_row_filters(transport: Transport, source: str) -> RowFilters:
             removes_rows=any(re.search(r"(?m)^\s*filter\b", text) for text in texts)
             or 0 < sum(removals) == len(flow["inputs"]),
             has_filtered_input=any(each.has_any for each in inputs),
+            datasets=frozenset(flow["inputs"])
+            .difference(flow["upstreams"])
+            .union(*(each.datasets for each in inputs)),
         )
 
     if "@" not in source:
         return fetch_run_filters(source)
-    runs = transport.fetch_json(Request(build_path("runs"), {"flow": source, "limit": 1}))["runs"]
-    return fetch_run_filters(runs[0]["run_id"]) if runs else RowFilters()
+    filters = [
+        fetch_run_filters(run["run_id"])
+        for version in _list_versions(transport, source)
+        for run in transport.fetch_json(Request(build_path("runs"), {"flow": version, "limit": 1}))[
+            "runs"
+        ]
+    ]
+    return RowFilters(
+        removes_rows=any(each.removes_rows for each in filters),
+        has_filtered_input=any(each.has_filtered_input for each in filters),
+        datasets=frozenset().union(*(each.datasets for each in filters)),
+    )
+
+
+def _list_versions(transport: Transport, source: str) -> set[str]:
+    """Return the flow versions that give `source` its windows."""
+    name, _, selector = source.rpartition("@")
+    if selector == "latest" or selector.isdigit():
+        return {source}
+    history = transport.fetch_json(Request(build_path("aliases", name)))["moves"]
+    moves = [move for move in history if move["alias"] == selector]
+    # Of the moves with one first window the last applies. The first also covers earlier windows.
+    applied = {move["first_window_end"]: move for move in moves}
+    return {f"{name}@{move['version']}" for move in [*moves[:1], *applied.values()]} or {source}
