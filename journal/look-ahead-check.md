@@ -25,7 +25,7 @@ The flows of the desk, the examples and the factor libraries had to run unchange
 | A later volatility or quantity only scales a lag | the desk's `smooth(x) / cs_sum(abs(smooth(x)))` | a one-sided volatility, or `ts_sum(abs(1 + ret), 1)` |
 | A label, a quantity or a threshold on one price may select a lag | the desk's `in_universe` | a flag column that contains the return's sign, and the keys that cross the threshold |
 | A product or correlation of a series with its own lag may be accumulated, but not reduced over keys | `ts_corr(ret, lag(ret, 1), n)` | `ts_sum(ret * lag(ret, 1), n)`, which is that covariance |
-| A released value ends its per-key uses when its lag weights a later price or return | `lag(first_release(lag(eps, 60) / close), 1) * ret`, which follows the manual | a lagged profit that is converted at a later price |
+| A released value ends its per-key uses when its lag weights a later return, unless a lag inside it has multiplied a possible return or met a change | `lag(first_release(lag(eps, 60) / close), 1) * ret`, which follows the manual | a lagged profit by a divisor, or by a selection on `close > open`, that is multiplied by `1 + ret` |
 | Ranks, z-scores, forecasts, scores and optimal weights end a per-key use | the desk's `{daily} * cs_rank({daily})` with skip-month momentum | the rank of a profit |
 | `cs_residual` does not weight its regressors by y's per-key lags | the desk's `neutralize` of that momentum | nothing known |
 | A per-key lag in a released value that also reads the current bar may meet all but prices and returns. A released cross-section with such a lag is itself no return | the desk's `cs_sum(position * volatility)`, and turnover | a profit on an outcome that is so released |
@@ -52,7 +52,22 @@ Counting every selector and every divisor would have been simpler, but refuses `
 
 No verdict changed for the flows of the desk, the examples, the factor libraries and the conformance cases. Of 37 harmless expressions that I wrote to provoke false refusals, all reduced over keys or bars, 6 are newly refused: two lags divided by an average range, a universe of `member > 0` and one of typical price times volume, and two ratios of columns with unlisted names.
 
+## Repairs
+
+A third tester passed the check with a [converted profit](bugs/bug-converted-profit-passes-lag-check.md) and with a [market capitalization](bugs/bug-lag-check-misses-later-market-cap.md).
+
+| option for a lagged release | decision |
+|---|---|
+| Keep only `Use.PROFIT` | Rejected. A profit on a column of returns, on `close / open` or by a divisor has only `Use.WEIGHT` |
+| Delete the exemption | Rejected. It refuses a backtest of the earnings yield that follows the manual |
+| End the uses only at a return | Not enough: `1 + ret` and a ratio of exchange rates convert a profit too |
+| That, and never after a lag has multiplied a possible return or met a change | Chosen. The names of returns are listed, so that a vendor's `ret` still ends the uses |
+
+The cost is that `lag(first_release(lag(x, 21) * quality), 1) * ret` needs a `restated` again, since `quality` can be a return. No verdict changed for the desk, the examples, the guides and the factor libraries.
+
 ## What is left
+
+[The open entry](bugs/bug-lag-check-misses-indirect-profits.md) measures these gaps.
 
 A return can also select a lag through a null, as in `lag(w, 1) + if(ret > 0, 0, null)`, which counts as a sum. `last(p.ret) / lag(last(p.ret), 1)` counts as a series' own ratio.
 

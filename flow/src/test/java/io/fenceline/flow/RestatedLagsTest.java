@@ -103,6 +103,11 @@ class RestatedLagsTest {
         // The lags of values per key.
         "output x = cs_sum(lag(ask, 1) / close)",
         "output x = cs_sum(lag(first_release(lag(ask, 1) * ret), 1))",
+        "output x = cs_sum(lag(first_release(lag(ask, 1) * ret), 1) * close)",
+        "output x = cs_sum(lag(first_release(lag(ask, 1) * ret), 1) * (1 + ret))",
+        "output x = cs_sum(lag(first_release(lag(ask, 1) * (close / open - 1)), 1) * (1 + ret))",
+        "output x = cs_sum(lag(first_release(if(ret > 0, lag(ask, 1), 0)), 1) * (1 + ret))",
+        "output x = cs_sum(lag(first_release(lag(ask, 1) / close), 1) * open)",
         "output x = cs_sum(lag(sign(ret), 1) / close)",
         "output x = cs_sum(close / lag(size, 1))",
         "output x = cs_sum(close / lag(if(last(trades.venue) == \"A\", close, null), 1))",

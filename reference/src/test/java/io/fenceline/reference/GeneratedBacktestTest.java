@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Backtests of a signal that is noise when it is traded, and whose revisions predict the next
@@ -97,6 +99,14 @@ class GeneratedBacktestTest {
           "output x = cs_mean(held, by = ret > 0)",
           "output x = cs_mean(ret, weight = exp(held))");
 
+  private static final List<String> CAPITALIZATION_PROFITS =
+      List.of(
+          "held / lag(first_release(cap), 1) - held / cap",
+          "if(cap > ts_mean(cap, 2), held, 0)",
+          "held / (last(prices.dollar_volume) / last(prices.shares))");
+  private static final List<String> CONVERSIONS =
+      List.of("* last(prices.fx)", "/ last(prices.fx)", "* close", "/ close", "* cap");
+
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
@@ -127,6 +137,63 @@ class GeneratedBacktestTest {
 
     assertThat(acceptedCount).isGreaterThan(600);
     assertThat(preventedCount).isGreaterThan(1_200);
+  }
+
+  /** Each profit reads a restated lag, so no release or conversion makes it valid. */
+  @Test
+  void convertedProfitIsRefused() {
+    TestCatalog catalog = createCatalog();
+    for (String returns : RETURNS) {
+      for (String profit : PROFITS) {
+        for (String conversion : CONVERSIONS) {
+          String body =
+              "let held = lag(%s, 1);let ret = %s;output x = cs_sum(lag(first_release(%s), 1) %s)"
+                  .formatted(drawElement(SIGNALS), returns, profit, conversion);
+          assertThat(isRefused(body, catalog)).as(body).isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void profitOnCapitalizationNeedsFirstRelease() {
+    TestCatalog catalog = createCatalog();
+    for (String transform : TRANSFORMS) {
+      for (String profit : CAPITALIZATION_PROFITS) {
+        String body =
+            "let signal = %s;let held = lag(signal, 1);output x = cs_sum(%s)"
+                .formatted(transform.formatted(drawElement(SIGNALS)), profit);
+        assertThat(isRefused(body, catalog)).as(body).isTrue();
+        String corrected = body.replace("lag(signal", "lag(first_release(signal)");
+        assertThat(isRefused(corrected, catalog)).as(corrected).isFalse();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cs_mean(if(cap > 1e9 and cs_top(cap, 9), lag(close, 1), null))",
+        "cs_mean(cap / lag(cap, 1))",
+        "cs_mean(lag(close, 1), by = cs_top(last(prices.shares) * close, 2))",
+        "ts_mean(last(prices.volume) / lag(last(prices.shares), 1), 5)",
+        "cs_sum(lag(first_release(lag(last(estimates.surprise), 5) / cap), 1) * last(prices.ret))"
+      })
+  void featureWithoutLookAheadIsAccepted(String expression) {
+    assertThat(isRefused("output x = " + expression, createCatalog())).isFalse();
+  }
+
+  @Test
+  void returnWeightedByLaggedSharesIsRefused() {
+    String body = "output x = cs_sum(close / lag(close * last(prices.shares), 1))";
+
+    assertThat(isRefused(body, createCatalog())).isTrue();
+  }
+
+  private static boolean isRefused(String body, TestCatalog catalog) {
+    String text = (HEADER + "let cap = last(prices.market_cap);" + body).replace(';', '\n');
+    return FlowCompiler.compile(FlowSource.of(text), Map.of(), catalog).restatedLags().backtestLag()
+        != null;
   }
 
   private String generateFlow() {
@@ -193,6 +260,11 @@ class GeneratedBacktestTest {
             new Schema.Column("open", ColumnType.FLOAT64),
             new Schema.Column("close", ColumnType.FLOAT64),
             new Schema.Column("ret", ColumnType.FLOAT64),
+            new Schema.Column("fx", ColumnType.FLOAT64),
+            new Schema.Column("market_cap", ColumnType.FLOAT64),
+            new Schema.Column("dollar_volume", ColumnType.FLOAT64),
+            new Schema.Column("volume", ColumnType.FLOAT64),
+            new Schema.Column("shares", ColumnType.FLOAT64),
             new Schema.Column("surprise", ColumnType.FLOAT64));
     return TestCatalog.of(
         new TestDataset("estimates", schema, versions),

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 record ColumnRead(String input, String name) {
   private static final String PRICE = "price";
   private static final String QUANTITY = "quantity";
+  private static final String SHARE_COUNT = "shares";
   private static final String PRICE_WORDS =
       "price|prc|px|open|high|low|close|last|vwap|bid|ask|mid|settle|settlement";
   private static final String QUALIFIERS =
@@ -24,13 +25,33 @@ record ColumnRead(String input, String name) {
       Pattern.compile(QUALIFIERS + "(" + PRICE_WORDS + ")" + QUALIFIERS);
   private static final Pattern QUANTITY_NAME =
       Pattern.compile(QUALIFIERS + "(quantity|qty|size|volume|turnover|marketcap)" + QUALIFIERS);
+  private static final Pattern MONETARY_WORD = Pattern.compile("dollar|turnover|marketcap");
+  private static final Pattern SHARE_COUNT_NAME = Pattern.compile("shares(outstanding)?|shrout");
+  private static final Pattern RETURN_NAME =
+      Pattern.compile("(log|total|excess|daily)?(ret|retx|return|returns)");
 
   static ColumnRead of(String input, String columnName) {
-    String letters = SEPARATOR.matcher(columnName.toLowerCase(Locale.ROOT)).replaceAll("");
+    String letters = normalizeName(columnName);
+    if (SHARE_COUNT_NAME.matcher(letters).matches()) {
+      return new ColumnRead(input, SHARE_COUNT);
+    }
     if (PRICE_NAME.matcher(letters).matches()) {
       return new ColumnRead(input, PRICE);
     }
     return new ColumnRead(input, QUANTITY_NAME.matcher(letters).matches() ? QUANTITY : columnName);
+  }
+
+  /** Tells whether the quantity {@code columnName} is a count times a price. */
+  static boolean isMonetaryName(String columnName) {
+    return MONETARY_WORD.matcher(normalizeName(columnName)).find();
+  }
+
+  static boolean isReturnName(String columnName) {
+    return RETURN_NAME.matcher(normalizeName(columnName)).matches();
+  }
+
+  private static String normalizeName(String columnName) {
+    return SEPARATOR.matcher(columnName.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
   static Stream<ColumnRead> streamColumns(Input input, RecordExpression expression) {
@@ -50,6 +71,14 @@ record ColumnRead(String input, String name) {
 
   boolean isQuantity() {
     return name.equals(QUANTITY);
+  }
+
+  boolean isShareCount() {
+    return name.equals(SHARE_COUNT);
+  }
+
+  ColumnRead toQuantity() {
+    return new ColumnRead(input, QUANTITY);
   }
 
   ColumnRead toPrice() {

@@ -56,7 +56,9 @@ record LagDependence(
     /** It weights its own series. */
     OWN_PRODUCT,
     /** It is added to another value. */
-    SUM
+    SUM,
+    /** Accompanies a use whose later value can be a return. The result is then no position. */
+    POSSIBLE_PROFIT
   }
 
   /**

@@ -96,7 +96,9 @@ final class LagPairing {
 
   /** A nonlinear function of a sum, such as a squared error, has the product of its terms. */
   static LagDependence applyNonlinear(LagDependence value) {
-    return findUse(value, Use.SUM).map(call -> value.addUse(Use.WEIGHT, call)).orElse(value);
+    return findUse(value, Use.SUM)
+        .map(call -> value.addUse(Use.WEIGHT, call).addUse(Use.POSSIBLE_PROFIT, call))
+        .orElse(value);
   }
 
   /** Returns the findings of an output, which its readers can reduce or accumulate. */
@@ -138,17 +140,28 @@ final class LagPairing {
             later.form() == Form.CHANGE && !later.comparedIndexes().testBit(lag.seriesIndex());
         result = result.addUse(isOtherChange ? changeUse : Use.WEIGHT, lag.call());
       }
+      if (hasReturn(later) || (changeUse == Use.PROFIT && later.kind().canBeReturn())) {
+        result = result.addUse(Use.POSSIBLE_PROFIT, lag.call());
+      }
     }
     return result;
   }
 
-  /** A release that was fixed before {@code outcome} is a position, whatever is inside it. */
+  private static boolean hasReturn(Series series) {
+    return series.form().hasChange() && series.canMeasureProfit();
+  }
+
+  /**
+   * A release that was fixed before the return {@code outcome} is a position, unless it can be a
+   * profit itself. A price or an unlisted column may only convert the release, so it ends no use.
+   */
   private static boolean isHeldPosition(LagDependence signal, Series outcome) {
     BarAge age = signal.series().minAge();
     BarAge outcomeAge = outcome.minAge();
     return signal.lags().isEmpty()
         && !signal.unmarked().hasSeries()
-        && outcome.canMeasureProfit()
+        && !signal.uses().containsKey(Use.POSSIBLE_PROFIT)
+        && (outcome.form() == Form.CHANGE || outcome.kind() == ValueKind.RETURN)
         && age != null
         && outcomeAge != null
         && age.canExceed(outcomeAge);
@@ -158,7 +171,10 @@ final class LagPairing {
     return signal.lags().stream()
         .filter(lag -> lag.canPrecede(outcome))
         .findFirst()
-        .map(lag -> signal.addUse(use, lag.call()))
+        .map(lag ->
+            use == Use.WEIGHT && hasReturn(outcome.series())
+                ? signal.addUse(use, lag.call()).addUse(Use.POSSIBLE_PROFIT, lag.call())
+                : signal.addUse(use, lag.call()))
         .orElse(signal);
   }
 

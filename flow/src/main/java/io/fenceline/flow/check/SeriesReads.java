@@ -58,14 +58,17 @@ record SeriesReads(
 
   /**
    * Tells whether {@code other} differs at most in its aggregates of the same columns, or in the
-   * quantities that weight its prices.
+   * quantities that weight its prices. A share count equals a quantity only in a value that reads
+   * no other column.
    */
   boolean containsColumns(SeriesReads other) {
     return containsInputs(other)
         && other.columns.stream()
             .map(each ->
                 each.isQuantity() && other.columns.contains(each.toPrice()) ? each.toPrice() : each)
-            .allMatch(columns::contains);
+            .allMatch(each ->
+                columns.contains(each)
+                    || (each.isShareCount() && columns.equals(Set.of(each.toQuantity()))));
   }
 
   private boolean containsInputs(SeriesReads other) {

@@ -71,6 +71,10 @@ enum ValueKind {
     return condition.canSelectByReturn() ? RETURN : this;
   }
 
+  boolean canBeReturn() {
+    return this == COLUMN || canSelectByReturn();
+  }
+
   boolean canSelectByReturn() {
     return this == MAGNITUDE || this == RETURN;
   }
@@ -92,8 +96,14 @@ enum ValueKind {
 
   private static ValueKind classifyColumn(RecordExpression.Column column) {
     ColumnRead read = ColumnRead.of("", column.name());
-    if (column.type() == ValueType.STRING || read.isQuantity()) {
+    if (column.type() == ValueType.STRING || read.isShareCount()) {
       return NEUTRAL;
+    }
+    if (read.isQuantity()) {
+      return ColumnRead.isMonetaryName(column.name()) ? PRICE : NEUTRAL;
+    }
+    if (ColumnRead.isReturnName(column.name())) {
+      return RETURN;
     }
     return read.isPrice() ? PRICE : COLUMN;
   }
