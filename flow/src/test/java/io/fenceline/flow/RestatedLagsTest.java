@@ -115,6 +115,8 @@ class RestatedLagsTest {
         "output x = cs_sum(first_release(cs_rank(if(top, lag(ask, 1), null))) * close)",
         "start 2024-01-01; state s = if(close > 1, lag(ask, 1), 0); output x = cs_sum(s * ret)",
         "output x = lag(ask, 1) * ret",
+        "output x = lag(at_key(close, \"SPY\"), 1) * ret",
+        "output x = cs_sum(cs_rank(lag(close, 1)) * ret)",
         "output x = lag(sign(close - ts_mean(close, 5)), 1) * ret",
         "output x = ret; filter lag(ask, 1) > 0",
         "output x = cs_mean(lag(ask, 1) * size)",
@@ -220,6 +222,7 @@ class RestatedLagsTest {
         "output x = lag(%s(ask), 1) * size",
         "output x = size; filter lag(%s(ask), 1) > 0",
         "output x = lag(%s(ret), 1) * ret",
+        "output x = cs_rank(lag(%s(close), 1)) * ret",
         "output x = lag(%s(w), 1); filter close > open",
         "output x = panel_coefficient(ret, [%s(ask)], 9, 1)"
       })
