@@ -155,9 +155,17 @@ final class AvroFields {
             .noneMatch(path -> hasPath(options.types().keySet().stream(), path))) {
       throw new FencelineException(
           ErrorCode.SCHEMA_MISMATCH,
-          "%s: aliases make %s names of one field, but each has its own column or role, so the field's values would be divided between them. Read the topic into a new dataset with only one of them in --columns, or name '%s' in --type to keep them apart"
-              .formatted(recordName, knownPaths, knownPaths.getFirst()));
+          "%s: aliases make %s names of one field, but each has its own column or role, so the field's values would be divided between them. Read the topic into a new dataset with only the oldest of them in --columns, or name '%s' in --type to keep them apart"
+              .formatted(recordName, knownPaths, getColumnName(knownPaths.getFirst())));
     }
+  }
+
+  /** Returns {@code path}, or for a nested record the first selected column inside it. */
+  private String getColumnName(String path) {
+    return options.columns().stream()
+        .filter(name -> hasPath(Stream.of(name), path))
+        .findFirst()
+        .orElse(path);
   }
 
   /** Returns the paths that aliases connect with {@code path}, the nearest first. */

@@ -20,6 +20,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,30 @@ class AvroRecordTest {
     typedTopic.sendAvro(px.replace("trade_price", "price"), List.of(1.0));
     assertThat(typedTopic.sendAvro(PRICE, List.of(2.0)).listValues("px"))
         .containsExactly(1.0, null);
+  }
+
+  /** Expected to fail: journal/bugs/bug-avro-columns-drops-values-before-rename.md. */
+  @Test
+  void newNameInColumnsStillLosesTheValuesBeforeItsRename() throws IOException {
+    var topic =
+        new TopicFixture("'columns':['price']", PRICES)
+            .sendAvro("{'name':'px','type':'double'}", List.of(1.0))
+            .sendAvro("{'name':'price','type':'double','aliases':['px']}", List.of(2.0));
+
+    assertThatThrownBy(() -> assertThat(topic.listValues("price")).containsExactly(1.0, 2.0))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void errorOfARenamedRecordNamesAColumnInsideIt() throws IOException {
+    String field =
+        "{'name':'top','aliases':['quote'],'type':['null',"
+            + "{'type':'record','name':'Quote','fields':[{'name':'bid','type':'double'}]}]}";
+    String columns = "'columns':['quote.bid','top.bid']";
+    List<Object> values = Collections.singletonList(null);
+
+    assertThatThrownBy(() -> new TopicFixture(columns, Schema.of()).sendAvro(field, values))
+        .hasMessageContaining("name 'top.bid' in --type");
   }
 
   @Test
