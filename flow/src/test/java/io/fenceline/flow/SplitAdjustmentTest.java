@@ -113,6 +113,11 @@ class SplitAdjustmentTest {
         "last(trades.price, where = trades.size > 0) / f + first(trades.price, where = trades.size > 0) * f",
         "size * f * (sum(trades.price * trades.size) / f)",
         "sum(trades.price * trades.size) / f * (size * f)",
+        "size * f * ((price + last(quotes.ask)) / 2 * size / f)",
+        "(last(quotes.ask) - price) * f",
+        "greatest(last(quotes.ask), price) * f",
+        "(last(quotes.ask) + price) / f * (last(quotes.ask) * f)",
+        "last(trades.size + trades.price, where = trades.size > 0) / f * (last(trades.size, where = trades.size > 0) * f)",
         "sum(trades.price * trades.size) / size * f"
       })
   void refusesContradictoryAdjustments(String expression) {
@@ -124,6 +129,10 @@ class SplitAdjustmentTest {
       strings = {
         "sum(trades.price * trades.size) / size / f * (size * f)",
         "sum(trades.price * trades.price) / pow(f, 2)",
+        "(price + last(quotes.ask)) / 2 * size / size / f * (size * f)",
+        "(last(quotes.ask) - price) / f * (last(quotes.ask) / f)",
+        "(price * size + last(quotes.ask)) / size / f * (size * f)",
+        "last(trades.size + trades.price, where = trades.size > 0) * f",
         "size * f * (sum(trades.price * trades.size) / adjustment_factor(quotes.ask * 2))",
         "last(trades.price, where = trades.size > 0) * f",
         "last(if(trades.size > 0, trades.price, null)) * f"

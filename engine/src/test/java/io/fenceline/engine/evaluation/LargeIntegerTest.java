@@ -109,6 +109,15 @@ class LargeIntegerTest {
         "ts_std(id - 5, 3)",
         "ts_beta(price, id, 3)",
         "panel_forecast(price, [id], 3)",
+        "sum(if(t.price > 5, t.id, -t.id))",
+        "mean(t.id / 1e6 * if(t.price > 5, 1, -1))",
+        "sum(sign(t.price - 5) * t.id)",
+        "sum(t.id * (2 * (t.price > 5) - 1))",
+        "ts_sum(if(price > 5, id, -id), 3)",
+        "cs_mean(last(if(t.price > 5, t.id, -t.id)))",
+        "sum(t.id) / count(t.id) - sum(t.size) / count(t.size)",
+        "(sum(t.id * t.price) - sum(t.size * t.price)) / sum(t.price)",
+        "ts_std(sum(t.id * t.price) / sum(t.price), 3)",
         "cs_demean(sum(t.id))"
       })
   void version6FailsWhereALargeValueCancels(String expression) {
@@ -128,6 +137,10 @@ class LargeIntegerTest {
       strings = {
         "mean(t.id) + 5",
         "cs_rank(sum(t.id))",
+        "mean(t.price - t.id)",
+        "sum(if(t.price > 5, t.id, -1))",
+        "sum(t.id * abs(t.price - 5))",
+        "ts_std(id / lag(id, 1), 3)",
         "bar_end() - last(t.id / 1e9)",
         "sum(t.id * t.price) / sum(t.id) - price",
         "sum(t.id - t.size) + (id > last(t.size)) + diff(id, 2)",
@@ -161,6 +174,7 @@ class LargeIntegerTest {
         "output x = sum(t.id - t.size, where = t.id < 1e15)",
         "output x = last(t.id / 1e9) + count(t.id) + is_null(id) + latest_age(t.id, 5m)",
         "output x = if(id > 0, price, null)",
+        "output x = ts_std(sum(t.size * (t.price * 1e18)), 3)",
         "output x = coalesce(lag(last(t.size), 100), price * 1e300)",
         "output x = last(if(t.price > 0, 1e18, t.size))"
       })

@@ -8,12 +8,16 @@ import io.fenceline.flow.check.SplitDegree.Factor;
 import io.fenceline.flow.operator.Family;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +25,21 @@ import org.jspecify.annotations.Nullable;
  * Refuses a flow whose explicit adjustments contradict each other. Not thread-safe.
  *
  * <p>A recorded value has a {@link SplitBasis#unit}, which is a product of powers of its columns.
- * Applying a factor to it states a linear equation for the split exponents of those columns.
+ * Applying a factor to it states a linear equation for the split exponents of those columns. A sum
+ * of different units is a variable too, and adjusting it states that its terms have one exponent.
  */
 final class ColumnUnits {
+  private sealed interface Variable {}
+
   /** A column can hold several kinds of values, which different conditions select. */
-  private record Variable(Input input, String column, @Nullable RecordExpression condition) {}
+  private record Column(Input input, String name, @Nullable RecordExpression condition)
+      implements Variable {}
+
+  /** A sum, difference or selection of values with the units {@code terms}. */
+  private record Sum(Set<SplitDegree> terms) implements Variable {}
+
+  private static final Set<String> SUM_OPERATORS =
+      Set.of("+", "-", "coalesce", "least", "greatest", "clip");
 
   private final Map<Variable, Factor> idsByVariable = new HashMap<>();
   private final Map<Factor, Variable> variablesById = new HashMap<>();
@@ -37,7 +51,11 @@ final class ColumnUnits {
   private final Map<Factor, List<SplitDegree>> equationsByFactor = new HashMap<>();
 
   SplitDegree createUnit(Input input, String column) {
-    return SplitDegree.ofFactor(getId(new Variable(input, column, null)).hash(), 1);
+    return toUnit(getId(new Column(input, column, null)));
+  }
+
+  private static SplitDegree toUnit(Factor id) {
+    return SplitDegree.ofFactor(id.hash(), 1);
   }
 
   private Factor getId(Variable variable) {
@@ -54,7 +72,11 @@ final class ColumnUnits {
     if (name.equals("if") || name.equals("at_key")) {
       return SplitDegree.UNKNOWN;
     }
-    SplitDegree unit = SplitDegrees.deriveDegree(call, listUnits(call));
+    List<SplitDegree> operands = listUnits(call);
+    SplitDegree unit = SplitDegrees.deriveDegree(call, operands);
+    if (!unit.isKnown() && SUM_OPERATORS.contains(name)) {
+      return createSumUnit(operands);
+    }
     RecordExpression condition =
         call.findArgument("where").map(Argument::value).orElse(null)
                 instanceof Value.Records records
@@ -63,11 +85,40 @@ final class ColumnUnits {
     if (condition == null || condition instanceof RecordExpression.InSession) {
       return unit;
     }
+    return applyCondition(unit, condition);
+  }
+
+  private SplitDegree createSumUnit(List<SplitDegree> operands) {
+    Set<SplitDegree> terms = new LinkedHashSet<>();
+    for (SplitDegree operand : operands) {
+      if (operand.form() != SplitDegree.Form.POWER || operand.isZero()) {
+        return SplitDegree.UNKNOWN;
+      }
+      // Flattening keeps a long chain of additions to one variable.
+      Factor id = operand.exponents().keySet().iterator().next();
+      if (variablesById.get(id) instanceof Sum sum && operand.equals(toUnit(id))) {
+        terms.addAll(sum.terms);
+      } else {
+        terms.add(operand);
+      }
+    }
+    return toUnit(getId(new Sum(terms)));
+  }
+
+  private SplitDegree applyCondition(SplitDegree unit, RecordExpression condition) {
     Map<Factor, Double> exponents = new LinkedHashMap<>();
     unit.exponents()
         .forEach((id, exponent) -> {
-          Variable variable = requireNonNull(variablesById.get(id));
-          exponents.put(getId(new Variable(variable.input, variable.column, condition)), exponent);
+          Variable variable =
+              switch (requireNonNull(variablesById.get(id))) {
+                case Column column -> new Column(column.input, column.name, condition);
+                case Sum sum -> {
+                  Set<SplitDegree> terms = new LinkedHashSet<>();
+                  sum.terms.forEach(term -> terms.add(applyCondition(term, condition)));
+                  yield new Sum(terms);
+                }
+              };
+          exponents.put(getId(variable), exponent);
         });
     return new SplitDegree(unit.form(), exponents);
   }
@@ -101,7 +152,8 @@ final class ColumnUnits {
         .exponents()
         .forEach((factor, exponent) -> {
           var inverse = new SplitDegree(SplitDegree.Form.POWER, Map.of(factor, -exponent));
-          if (!addEquation(factor, columns.multiplyBy(inverse))) {
+          if (!addEquation(factor, columns.multiplyBy(inverse))
+              || !addSumEquations(factor, columns)) {
             throw call.getPosition()
                 .createError(
                     "This adjustment for splits contradicts the flow's earlier adjustments of %s"
@@ -109,6 +161,34 @@ final class ColumnUnits {
                     "Divide a price by the factor, multiply a quantity by it, and leave their product as it is. If a column holds both, select each with 'where'.");
           }
         });
+  }
+
+  /** States that each sum in {@code unit} has the exponent of its terms. */
+  private boolean addSumEquations(Factor factor, SplitDegree unit) {
+    for (Factor id : listVariableIds(unit)) {
+      if (variablesById.get(id) instanceof Sum sum) {
+        SplitDegree inverse = toUnit(id).raiseToPower(-1);
+        for (SplitDegree term : sum.terms) {
+          if (!addEquation(factor, inverse.multiplyBy(term))) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Lists the variables of {@code unit}, and transitively those of its sums. */
+  private Set<Factor> listVariableIds(SplitDegree unit) {
+    Set<Factor> ids = new LinkedHashSet<>();
+    Deque<Factor> pendingIds = new ArrayDeque<>(unit.exponents().keySet());
+    while (!pendingIds.isEmpty()) {
+      Factor id = pendingIds.remove();
+      if (ids.add(id) && variablesById.get(id) instanceof Sum sum) {
+        sum.terms.forEach(term -> pendingIds.addAll(term.exponents().keySet()));
+      }
+    }
+    return ids;
   }
 
   /** Returns false if the earlier equations of {@code factor} give the columns another exponent. */
@@ -134,8 +214,10 @@ final class ColumnUnits {
   }
 
   private String describeColumns(SplitDegree unit) {
-    return unit.exponents().keySet().stream()
-        .map(id -> "'%s'".formatted(requireNonNull(variablesById.get(id)).column))
+    return listVariableIds(unit).stream()
+        .map(variablesById::get)
+        .filter(Column.class::isInstance)
+        .map(column -> "'%s'".formatted(((Column) column).name))
         .distinct()
         .collect(Collectors.joining(" and "));
   }

@@ -11,8 +11,8 @@ import java.util.function.UnaryOperator;
 /**
  * Tells where the leading digits of an int64 cancel, so that its rounding is all that is left.
  *
- * <p>A <em>derived</em> value is an int64, or a sum, mean, shift or constant multiple of one.
- * Unlike the values of {@link IntegerUses}, it can be published as an approximation.
+ * <p>A <em>derived</em> value is an int64, or a sum, mean, shift or constant multiple of one,
+ * its product with a weight of its record, or its quotient by a count or a sum of records. Unlike the values of {@link IntegerUses}, it can be published as an approximation.
  */
 final class IntegerCancellations {
   /** What an operator does with a derived argument. */
@@ -26,9 +26,9 @@ final class IntegerCancellations {
   /**
    * The flags of the columns from which a record expression is derived, and of those it cancels.
    */
-  record Flags(List<RecordFlag> derived, List<RecordFlag> cancelled) {
-    Flags() {
-      this(new ArrayList<>(), new ArrayList<>());
+  record Flags(List<RecordFlag> derived, List<RecordFlag> cancelled, TermSigns signs) {
+    Flags(TermSigns signs) {
+      this(new ArrayList<>(), new ArrayList<>(), signs);
     }
   }
 
@@ -52,7 +52,8 @@ final class IntegerCancellations {
         yield classifyOperand(
             call.operator(),
             index,
-            isConstant(plan, otherId),
+            isConstant(plan, otherId)
+                || (call.operator().getName().equals("/") && isTotalWeight(plan, otherId)),
             isDerived.test(otherId)
                 || (plan.getNodes().get(otherId) instanceof Node.Constant(double value)
                     && !IntegerUses.isSmall(value)));
@@ -71,19 +72,32 @@ final class IntegerCancellations {
   }
 
   static Effect classifyStatistic(OperatorDefinition operator) {
-    if (IntegerUses.isSelection(operator) || LINEAR_OPERATORS.contains(operator.getName())) {
+    if (IntegerUses.isSelection(operator) || isLinear(operator)) {
       return Effect.CARRIED;
     }
     return CENTERING_OPERATORS.contains(operator.getName()) ? Effect.CANCELLED : Effect.NONE;
   }
 
+  /** Tells whether {@code operator} adds terms, which cancel if their signs are mixed. */
+  static boolean isLinear(OperatorDefinition operator) {
+    return LINEAR_OPERATORS.contains(operator.getName());
+  }
+
+  static boolean isLinear(Node node) {
+    return switch (node) {
+      case Node.TimeSeries call -> isLinear(call.operator());
+      case Node.CrossSection call -> isLinear(call.operator());
+      default -> false;
+    };
+  }
+
   private static Effect classifyOperand(
-      OperatorDefinition operator, int index, boolean isOtherConstant, boolean canOtherBeLarge) {
+      OperatorDefinition operator, int index, boolean isOtherScale, boolean canOtherBeLarge) {
     return switch (operator.getName()) {
       case "+", "-" -> canOtherBeLarge ? Effect.CANCELLED : Effect.CARRIED;
       case "<", "<=", ">", ">=", "==", "!=" -> canOtherBeLarge ? Effect.CANCELLED : Effect.NONE;
-      case "*" -> isOtherConstant ? Effect.CARRIED : Effect.NONE;
-      case "/" -> isOtherConstant && index == 0 ? Effect.CARRIED : Effect.NONE;
+      case "*" -> isOtherScale ? Effect.CARRIED : Effect.NONE;
+      case "/" -> isOtherScale && index == 0 ? Effect.CARRIED : Effect.NONE;
       default -> Effect.NONE;
     };
   }
@@ -92,6 +106,16 @@ final class IntegerCancellations {
     Node node = plan.getNodes().get(id);
     return node instanceof Node.Constant
         || (node instanceof Node.Elementwise && plan.getTyping(id).global());
+  }
+
+  /** Tells whether a quotient by the node can be a mean. */
+  private static boolean isTotalWeight(Plan plan, int id) {
+    return switch (plan.getNodes().get(id)) {
+      case Node.Aggregate call -> Set.of("count", "sum").contains(call.operator().getName());
+      case Node.TimeSeries call -> call.operator().getName().equals("ts_count");
+      case Node.CrossSection call -> call.operator().getName().equals("cs_count");
+      default -> false;
+    };
   }
 
   static Flags listFlags(IntegerUses uses, RecordExpression expression, Input input) {
@@ -106,11 +130,12 @@ final class IntegerCancellations {
               mapFlags(
                   listFlags(uses, join.value(), join.input()),
                   flag -> new RecordExpression.AsOf(join.input(), flag, join.maxAge()));
-          default -> new Flags();
+          case RecordExpression.Constant(double value) -> new Flags(TermSigns.ofConstant(value));
+          default -> new Flags(TermSigns.POSITIVE);
         };
     // One flag of a selection covers only the column that it selects.
     return uses.findFlag(expression, input)
-        .map(flag -> new Flags(List.of(flag), flags.cancelled))
+        .map(flag -> new Flags(List.of(flag), flags.cancelled, flags.signs))
         .orElse(flags);
   }
 
@@ -118,7 +143,12 @@ final class IntegerCancellations {
       IntegerUses uses, RecordExpression.Elementwise call, Input input) {
     List<Flags> operands =
         call.arguments().stream().map(operand -> listFlags(uses, operand, input)).toList();
-    var flags = new Flags();
+    var flags =
+        new Flags(
+            TermSigns.deriveSigns(
+                call.operator(),
+                operands.stream().map(Flags::signs).toList(),
+                index -> !operands.get(index).derived.isEmpty()));
     for (int index = 0; index < operands.size(); index++) {
       Effect effect = Effect.NONE;
       if (IntegerUses.classifyOperand(call, index) == IntegerUses.Use.UNCHANGED) {
@@ -129,7 +159,7 @@ final class IntegerCancellations {
             classifyOperand(
                 call.operator(),
                 index,
-                other instanceof RecordExpression.Constant,
+                other instanceof RecordExpression.Constant || call.operator().getName().equals("*"),
                 !operands.get(1 - index).derived.isEmpty()
                     || (other instanceof RecordExpression.Constant(double value)
                         && !IntegerUses.isSmall(value)));
@@ -146,6 +176,7 @@ final class IntegerCancellations {
   private static Flags mapFlags(Flags flags, UnaryOperator<RecordExpression> mapping) {
     return new Flags(
         IntegerUses.mapFlags(flags.derived, mapping),
-        IntegerUses.mapFlags(flags.cancelled, mapping));
+        IntegerUses.mapFlags(flags.cancelled, mapping),
+        flags.signs);
   }
 }

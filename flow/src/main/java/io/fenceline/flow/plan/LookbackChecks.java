@@ -11,6 +11,7 @@ import io.fenceline.flow.plan.IntegerCancellations.Effect;
 import io.fenceline.flow.plan.IntegerUses.RecordFlag;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,7 @@ final class LookbackChecks {
   private final PlanBuilder builder;
   private final FlagTerms terms;
   private final List<Ages> nodes = new ArrayList<>();
+  private final Map<Integer, TermSigns> signsById = new HashMap<>();
   private final Map<Source, Integer> checkedAges = new LinkedHashMap<>();
 
   private LookbackChecks(Plan plan, IntegerUses integerUses, boolean checksCancellations) {
@@ -117,7 +119,7 @@ final class LookbackChecks {
     if (node instanceof Node.Aggregate aggregate) {
       Ages ages = deriveAggregateAges(aggregate, plan.getTerm(id), integerUses);
       if (checksCancellations) {
-        addCancellations(ages, aggregate, plan.getTerm(id));
+        addCancellations(ages, aggregate, id);
       }
       return ages;
     }
@@ -148,6 +150,10 @@ final class LookbackChecks {
             reach);
       }
     }
+    signsById.put(id, deriveSigns(node, arguments));
+    if (IntegerCancellations.isLinear(node) && getSigns(id).isMixed()) {
+      addAges(ages.exact, ages.derived, 0);
+    }
     if (node instanceof Node.State) {
       Map<Source, Integer> stepAges =
           plan.getSchedule().getMaxBarsPerWindow() == 1
@@ -166,6 +172,22 @@ final class LookbackChecks {
         mapFlags(ages.unchanged, mapper),
         mapFlags(ages.derived, mapper),
         mapFlags(ages.exact, mapper));
+  }
+
+  private TermSigns deriveSigns(Node node, List<Integer> arguments) {
+    return switch (node) {
+      case Node.Constant(double value) -> TermSigns.ofConstant(value);
+      case Node.Elementwise call when !call.operator().equals(FailureOperators.IF_PRESENT) ->
+          TermSigns.deriveSigns(
+              call.operator(),
+              arguments.stream().map(this::getSigns).toList(),
+              index -> !nodes.get(arguments.get(index)).derived.isEmpty());
+      default -> arguments.isEmpty() ? TermSigns.POSITIVE : getSigns(arguments.getFirst());
+    };
+  }
+
+  private TermSigns getSigns(int id) {
+    return signsById.getOrDefault(id, TermSigns.POSITIVE);
   }
 
   /** Whether a version fails does not depend on the features' values, so this scores one row. */
@@ -207,7 +229,8 @@ final class LookbackChecks {
     return ages;
   }
 
-  private void addCancellations(Ages ages, Node.Aggregate aggregate, Term term) {
+  private void addCancellations(Ages ages, Node.Aggregate aggregate, int id) {
+    Term term = plan.getTerm(id);
     RecordExpression where = aggregate.where();
     if (where != null) {
       IntegerCancellations.listFlags(integerUses, where, aggregate.input())
@@ -216,7 +239,13 @@ final class LookbackChecks {
     }
     var flags = IntegerCancellations.listFlags(integerUses, aggregate.value(), aggregate.input());
     flags.cancelled().forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, where), 0));
+    if (flags.signs().isMixed() && IntegerCancellations.isLinear(aggregate.operator())) {
+      flags.derived().forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, where), 0));
+    }
     Effect effect = IntegerCancellations.classifyStatistic(aggregate.operator());
+    if (effect == Effect.CARRIED) {
+      signsById.put(id, flags.signs());
+    }
     // Testing the aggregate's own result needs no second pass over the records.
     boolean isResultTested =
         effect == Effect.CARRIED
