@@ -11,8 +11,9 @@ import java.util.function.UnaryOperator;
 /**
  * Tells where the leading digits of an int64 cancel, so that its rounding is all that is left.
  *
- * <p>A <em>derived</em> value is an int64, or a sum, mean, shift or constant multiple of one,
- * its product with a weight of its record, or its quotient by a count or a sum of records. Unlike the values of {@link IntegerUses}, it can be published as an approximation.
+ * <p>A <em>derived</em> value is an int64, or a sum, mean, shift or constant multiple of one, its
+ * product with a weight of its record, or its quotient by a count or a sum of records. Unlike the
+ * values of {@link IntegerUses}, it can be published as an approximation.
  */
 final class IntegerCancellations {
   /** What an operator does with a derived argument. */

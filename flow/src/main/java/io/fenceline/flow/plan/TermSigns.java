@@ -48,7 +48,7 @@ record TermSigns(boolean hasPositive, boolean hasNegative) {
   }
 
   private TermSigns negate() {
-    return new TermSigns(hasNegative, hasPositive);
+    return new TermSigns(/* hasPositive= */ hasNegative, /* hasNegative= */ hasPositive);
   }
 
   private TermSigns mergeWith(TermSigns other) {
