@@ -13,12 +13,14 @@ import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.catalog.FencedCatalogCommand;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.RaftMember;
+import io.fenceline.raft.ReplicaState;
 import io.fenceline.raft.VoteGate;
 import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.transport.Ack;
@@ -27,8 +29,10 @@ import io.fenceline.transport.RequestRouter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that drain, add and remove nodes. */
@@ -70,7 +74,7 @@ public final class MembershipChanges {
           // A change replaces all the voters that it has read.
           synchronized (locksByGroup.computeIfAbsent(request.groupId(), _ -> new Object())) {
             applyFenceCommand(context, request.fenceCommand());
-            return changeMembership(host, request);
+            return changeMembership(context, host, request);
           }
         });
     router.register(ListVoters.class, request -> listVoters(host.getGroup(request.groupId())));
@@ -116,13 +120,14 @@ public final class MembershipChanges {
     return List.copyOf(group.getMember().listMembers());
   }
 
-  private static Ack changeMembership(RaftHost host, ChangeMembership request) {
+  private static Ack changeMembership(
+      NodeContext context, RaftHost host, ChangeMembership request) {
     RaftGroup<?, ?> group = host.getGroup(request.groupId());
     Set<Address> members = new LinkedHashSet<>(listVoters(group));
     if (request.isMember()) {
       members.add(request.address());
     } else if (members.remove(request.address())) {
-      checkQuorum(host, request, members);
+      checkQuorum(context, host, request, members);
     }
     RaftMember leader = group.getMember();
     return Futures.await(
@@ -131,13 +136,30 @@ public final class MembershipChanges {
             : leader.changeMembers(members));
   }
 
-  private static void checkQuorum(RaftHost host, ChangeMembership request, Set<Address> members) {
+  static long countReadyVoters(
+      List<ReplicaState> replicas,
+      Set<Address> members,
+      Function<Address, Map<String, Long>> metricsReader) {
+    return replicas.stream()
+        .filter(replica ->
+            members.contains(replica.address()) && replica.phase() == VoteGate.Phase.OPEN)
+        .filter(replica -> !NodeStatus.hasFailedDisk(metricsReader.apply(replica.address())))
+        .count();
+  }
+
+  private static void checkQuorum(
+      NodeContext context, RaftHost host, ChangeMembership request, Set<Address> members) {
     host.refreshPeerStates();
     long readyCount =
-        host.listReachableReplicas(request.groupId()).stream()
-            .filter(replica ->
-                members.contains(replica.address()) && replica.phase() == VoteGate.Phase.OPEN)
-            .count();
+        countReadyVoters(
+            host.listReachableReplicas(request.groupId()),
+            members,
+            address ->
+                context
+                    .getTransport()
+                    .send(address, new GetMetrics())
+                    .exceptionally(_ -> Map.of())
+                    .join());
     if (readyCount <= members.size() / 2) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
