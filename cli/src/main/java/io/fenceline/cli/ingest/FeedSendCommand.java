@@ -95,8 +95,9 @@ public final class FeedSendCommand extends ClientCommand {
     ReadOptions options = feed.feedSpec.options();
     try (feed) {
       Set<String> notes = new HashSet<>();
+      var datasetSchema = new Schema(feed.schema.columns());
       var decoder =
-          new FeedDecoder(new Schema(feed.schema.columns()), options)
+          new FeedDecoder(datasetSchema, options)
               .skipHolidayRows()
               .checkMidnights(feed::hasTimesOfDay)
               .reportNotes(note -> {
@@ -112,7 +113,7 @@ public final class FeedSendCommand extends ClientCommand {
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       Consumer<SourceFile> sendFile =
           source -> {
-            feed.feedSpec.checkFile(source);
+            feed.feedSpec.checkFile(source, datasetSchema);
             decoder.decodeFile(source, consumer);
           };
       if (isStdin()) {

@@ -186,9 +186,9 @@ final class FeedRoutes implements RouteGroup {
     FeedSpec spec = resolveSpec(request.dataset(), request.spec(), given);
     ReadOptions options = spec.options();
     options.checkUnnamedSource("A feed's batch");
-    spec.checkFile(file);
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
+    spec.checkFile(file, datasetSchema);
     KeySpellingCheck keyCheck = revisionChecks.getKeyCheck();
     RecordBatch batch =
         options.format() == InputFormat.NATIVE

@@ -7,6 +7,7 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Records;
+import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.SpecPremises;
 import io.fenceline.ingest.table.SourceFile;
@@ -62,7 +63,7 @@ public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
   }
 
   /** Refuses a file that contradicts what a stored flag assumes. */
-  public void checkFile(SourceFile file) {
+  public void checkFile(SourceFile file, Schema datasetSchema) {
     if (source == null || !SpecPremises.hasPremises(options)) {
       return;
     }
@@ -72,7 +73,7 @@ public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
       try (TableReader table = TableReader.open(file, options.withoutFooter())) {
         if (table.findDelimiter().isPresent() || premises.needsGroupingCheck(null)) {
           table.addAbsentColumns(new OptionalFields(options)::listAbsentNames);
-          premises.checkLayout(table, ColumnMapping.resolveForFeed(table, options));
+          premises.checkLayout(table, ColumnMapping.resolveForFeed(table, options), datasetSchema);
         }
       }
     } catch (FencelineException e) {

@@ -52,12 +52,14 @@ final class SpecMatcher {
   private final @Nullable SourceLayout layout;
   private final ImportRequest request;
   private final ReadOptions given;
+  private final Schema datasetSchema;
   private final List<String> datasetNames;
   private final Map<SpecFlags, ImportRequest> requestsByFlags = new ConcurrentHashMap<>();
 
   SpecMatcher(Spec spec, ImportRequest request, Schema datasetSchema) {
     this.spec = spec;
     this.request = request;
+    this.datasetSchema = datasetSchema;
     layout = spec.version().layout();
     given = ReadOptions.orDefault(request.options());
     datasetNames = SourceMetadata.listValueNames(datasetSchema);
@@ -93,7 +95,7 @@ final class SpecMatcher {
       TimeRules.checkKnownTimeSource(
           file, mapping, getOptions(flags), applyFlags(flags).knownDelay() != null);
       if (checksPremises) {
-        premises.checkLayout(table, mapping);
+        premises.checkLayout(table, mapping, datasetSchema);
         if (request.spec() == null && !hadColumn(ReadOptions.KEY)) {
           premises.checkFileKey(file, mapping);
         }

@@ -50,16 +50,37 @@ public final class EpochOutliers {
     }
   }
 
-  /** Refuses a feed's time in 1970, if the dataset's times start decades later. */
+  /**
+   * Refuses a feed's time in 1970, if the dataset's times start decades later and the batch has no
+   * history around that time.
+   */
   public static void checkBatch(RecordBatch batch, long minStoredTime) {
+    int placeholderRow = -1;
+    int misscaledRow = -1;
+    boolean hasLaterDate = false;
     for (int row = 0; isDistant(minStoredTime) && row < batch.rowCount(); row++) {
       long time = batch.eventTimes()[row];
-      if (isNearEpoch(time) && (time < PLACEHOLDER_END || time % DATE_STEP_NANOS != 0)) {
-        throw new FencelineException(
-            ErrorCode.INVALID_INPUT,
-            "Key '%s' has the event_time %s, but the dataset's times are decades later. It is a placeholder, or a number in another unit. Import such rows if they are right"
-                .formatted(batch.getKey(row), Times.format(time)));
+      if (isDistant(time)) {
+        continue;
       }
+      if (!isNearEpoch(time)) {
+        return;
+      }
+      if (time % DATE_STEP_NANOS != 0) {
+        misscaledRow = row;
+      } else if (time < PLACEHOLDER_END) {
+        placeholderRow = row;
+      } else {
+        hasLaterDate = true;
+      }
+    }
+    // A number in another unit can equal a date by chance, so a date explains only other dates.
+    int outlierRow = misscaledRow >= 0 || hasLaterDate ? misscaledRow : placeholderRow;
+    if (outlierRow >= 0) {
+      throw new FencelineException(
+          ErrorCode.INVALID_INPUT,
+          "Key '%s' has the event_time %s, but the dataset's times are decades later. It is a placeholder, or a number in another unit. Import such rows if they are right"
+              .formatted(batch.getKey(outlierRow), Times.format(batch.eventTimes()[outlierRow])));
     }
   }
 

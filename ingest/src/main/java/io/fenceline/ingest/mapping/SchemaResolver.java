@@ -146,6 +146,16 @@ public final class SchemaResolver {
     return fixedTypes.containsKey(name);
   }
 
+  /** Returns the type that {@code --type} or the dataset gives a file's column, if either does. */
+  @Nullable ColumnType findFixedType(ColumnMapping mapping, int columnIndex) {
+    for (var declared : options.types().entrySet()) {
+      if (ColumnNames.findMatches(mapping.names(), declared.getKey()).contains(columnIndex)) {
+        return declared.getValue();
+      }
+    }
+    return fixedTypes.get(resolveName(mapping.names().get(columnIndex), mapping.names()));
+  }
+
   /** Returns null if the column holds only nulls, or if its type is ambiguous. Thread-safe. */
   public @Nullable ColumnType inferType(ColumnMapping mapping, SourceChunk chunk, int columnIndex) {
     SourceColumn column = chunk.decoder().apply(columnIndex);

@@ -8,6 +8,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceChunk;
@@ -33,8 +34,10 @@ import org.jspecify.annotations.Nullable;
 public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable SourceLayout layout) {
   private static final int MAX_NAME_COUNT = 256;
   private static final int MAX_NAME_LENGTH = 64;
-  private static final Pattern AMBIGUOUS_POINT = compileAmount("\\d{1,3}\\.\\d{3}");
-  private static final Pattern AMBIGUOUS_COMMA = compileAmount("\\d{1,3},\\d{3}");
+
+  /** Its separator can group digits or precede decimals. */
+  private static final Pattern AMBIGUOUS_NUMBER = compileAmount("(?!0++[.,])\\d{1,3}[.,]\\d{3}");
+
   private static final Pattern GROUPING_POINT =
       compileAmount("\\d{1,3}(\\.\\d{3}){2,8}|[\\d.]++,\\d++");
   private static final Pattern GROUPING_COMMA =
@@ -112,7 +115,7 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
   }
 
   /** It may read rows of {@code table}. */
-  public void checkLayout(TableReader table, ColumnMapping mapping) {
+  public void checkLayout(TableReader table, ColumnMapping mapping, Schema datasetSchema) {
     table
         .findDelimiter()
         .ifPresent(delimiter -> {
@@ -122,7 +125,7 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
           }
         });
     if (needsGroupingCheck(table.findDelimiter().orElse(null))) {
-      checkGrouping(table, mapping);
+      checkGrouping(table, mapping, new SchemaResolver(datasetSchema, options));
     }
   }
 
@@ -138,30 +141,32 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
         && (".".equals(options.thousandsSeparator()) || ",".equals(options.thousandsSeparator()));
   }
 
-  /** Refuses a number such as 187.125, unless another one is valid only in the stored format. */
-  private void checkGrouping(TableReader table, ColumnMapping mapping) {
+  /**
+   * Refuses a number such as 187.125, unless a column that is known to be numeric has one that is
+   * valid only in the stored format.
+   */
+  private void checkGrouping(TableReader table, ColumnMapping mapping, SchemaResolver resolver) {
     boolean isPoint = ".".equals(options.thousandsSeparator());
-    Pattern ambiguousNumber = isPoint ? AMBIGUOUS_POINT : AMBIGUOUS_COMMA;
-    Pattern certainNumber = isPoint ? GROUPING_POINT : GROUPING_COMMA;
+    Pattern validNumber = isPoint ? GROUPING_POINT : GROUPING_COMMA;
     List<Integer> indexes = mapping.listSelectedIndexes();
     FencelineException error = null;
     for (SourceChunk chunk = table.readChunk(indexes);
         chunk != null;
         chunk = table.readChunk(indexes)) {
       for (int index : mapping.valueIndexes()) {
+        ColumnType type = resolver.findFixedType(mapping, index);
+        if (type != null && type != ColumnType.INT64 && type != ColumnType.FLOAT64) {
+          continue;
+        }
         ColumnCells cells = ColumnCells.decode(mapping, chunk, index);
         for (int row = 0; row < chunk.rowCount(); row++) {
           String text = getSpelledText(cells.column(), row);
-          if (certainNumber.matcher(text).matches()) {
-            return;
-          }
-          if (error == null && ambiguousNumber.matcher(text).matches()) {
-            error =
-                cells.createError(
-                    ErrorCode.INVALID_INPUT,
-                    row,
-                    "is ambiguous, because the source has changed its format or delimiter. If the stored --thousands-separator still groups digits, pass %s"
-                        .formatted(isPoint ? "--decimal-comma" : "--thousands-separator ,"));
+          if (!AMBIGUOUS_NUMBER.matcher(text).matches()) {
+            if (type != null && validNumber.matcher(text).matches()) {
+              return;
+            }
+          } else if (error == null && text.contains(isPoint ? "." : ",")) {
+            error = cells.createError(ErrorCode.INVALID_INPUT, row, describeAmbiguity(type));
           }
         }
       }
@@ -169,6 +174,15 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
     if (error != null) {
       throw error;
     }
+  }
+
+  private String describeAmbiguity(@Nullable ColumnType type) {
+    return "is ambiguous, because the source has changed its format or delimiter. If the stored --thousands-separator still groups digits, pass %s%s"
+        .formatted(
+            ".".equals(options.thousandsSeparator())
+                ? "--decimal-comma"
+                : "--thousands-separator ,",
+            type == null ? ". If the column holds text, pass --type COLUMN=string" : "");
   }
 
   /** Returns an empty text for a cell to which the number format does not apply. */

@@ -177,6 +177,7 @@ class RemedyTest {
               "without a specification",
               "the stored --",
               "has become a semicolon",
+              "If the column holds text",
               "with other flags"),
           "KeySpellingIT",
           List.of("another spelling of the key", "put rows of both"),

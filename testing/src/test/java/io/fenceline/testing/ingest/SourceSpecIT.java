@@ -473,6 +473,47 @@ class SourceSpecIT {
         .contains("Instead of --spec");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          volume  | --decimal-comma --thousands-separator . | x y | 187.125 1,500
+          mirror  | --thousands-separator ,                 | x y | 187,125 2.000
+          string  | --decimal-comma --thousands-separator . | x code | 187.125 12,37
+          untyped | --decimal-comma --thousands-separator . | x host | 187.125 10.100.100.100
+          """)
+  void refusesAnAmbiguousNumberThatNoNumericColumnResolves(
+      String name, String flags, String columnNames, String cells) {
+    String dataset = "unresolved_" + name;
+    String first = "symbol|event_time|x|y|code\nA|2024-01-02T10:00Z|1|1|a";
+    String types = " --type x=float64 --type y=float64";
+    requireStatus(importText(dataset, first, flags + types + " --known-delay 0s"));
+    String second = "symbol event_time %s\nB 2024-01-02T10:00Z %s".formatted(columnNames, cells);
+
+    assertThat(importText(dataset, second.replace(' ', '\t'), "").stderr())
+        .contains("is ambiguous");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"declared, --type code=string", "inferred, --ties last"})
+  void acceptsAGroupedNumberInAStringColumnOfAnotherFormat(String name, String flag) {
+    String dataset = "codes_" + name;
+    String flags = "--thousands-separator , --known-delay 0s --repeats records " + flag;
+    requireStatus(importText(dataset, "symbol,event_time,code\nA,2024-01-02T10:00Z,a", flags));
+    String line = "{\"symbol\":\"%s\",\"event_time\":\"2024-01-02T10:00Z\",\"code\":\"12,137\"}";
+    Path fedFile = cluster.writeFile(dataset + ".jsonl", line.formatted("C"));
+
+    requireStatus(importText(dataset, line.formatted("B"), ""));
+    cluster.runCli("feed", "send", dataset, fedFile, "--spec=default").requireOutput();
+
+    assertThat(exportText(dataset).lines().filter(row -> row.contains("12,137"))).hasSize(2);
+    String widerLine = line.formatted("D").replace("code", "other");
+    assertThat(importText(dataset, widerLine, "").stderr()).contains("--type COLUMN=string");
+    String bothColumns = widerLine.replace("}", ",\"code\":\"a\"}");
+    requireStatus(importText(dataset, bothColumns, "--type other=string --backfill"));
+  }
+
   @Test
   void refusesAFedTimeIn1970UnlessItIsADate() {
     String format = "symbol,event_time,x\nA,%d,1";
