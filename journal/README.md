@@ -71,6 +71,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 ## Language
 
 - [The look-ahead check lists what is safe](look-ahead-check.md)
+- [When a variable counts as constant](noise-floor.md)
 - [Results that do not depend on a calendar's longest session](calendar-maxima.md)
 - [Refusing lags that can look ahead](bugs/bug-backtest-looks-ahead.md)
 - [The compiler: one plan on every node](compiler.md)
