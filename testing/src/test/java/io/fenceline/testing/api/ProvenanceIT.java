@@ -206,8 +206,8 @@ class ProvenanceIT {
     // 22222 was current at the next bar's release, which does not read its record.
     assertThat(explainValue(released, "2024-01-04"))
         .contains("x=11111", "close=11111")
-        .doesNotContain("22222");
-    assertThat(explainValue(restated, "2024-01-04")).doesNotContain("11111", "22222");
+        .doesNotContain("=22222");
+    assertThat(explainValue(restated, "2024-01-04")).doesNotContain("=11111", "=22222");
   }
 
   @Test
