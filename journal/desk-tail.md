@@ -88,3 +88,20 @@ Three trials of `--warm-up 60 --seconds 50 --drain 20 --no-check` ran at commit 
 | steal | 0.3% | 0.1% | 2.8% |
 
 The recovery was 0 to 12 s in earlier trials, and is now never under 9 s. The first window of seed 801 was on a cold machine. Neither was investigated.
+
+## 0.6.0 against 9a8bbeb6
+
+The same trials, alternating, with 0.6.0 first in each pair. Steal was at most 0.1%, no run or stream failed, and no values were checked. Each cell has the seeds 811, 812 and 813.
+
+| seconds | 0.6.0 | 9a8bbeb6 |
+|---|---|---|
+| interactive p50 | 0.21, 0.15, 0.18 | 0.16, 0.17, 0.18 |
+| interactive p99 | 0.77, 0.76, 0.58 | 0.66, 0.60, 0.62 |
+| sweep | 5.2, 2.5, 8.0 | 3.6, 2.9, 6.2 |
+| slowest risk | 6.5, 3.8, 3.1 | 4.0, 3.2, 6.1 |
+| slowest large | 16, 18, 11 | 16, 19, 16 |
+| lag p99 | 0.25, 0.41, 0.15 | 0.43, 0.39, 0.17 |
+| recovery after the burst | 11, 9.3, 12 | 0, 12, 12 |
+| workers' cores | 11.9, 10.9, 12.9 | 10.6, 11.1, 12.5 |
+
+The ranges overlap in every row. A typical submission took 26 to 28 ms instead of 20 to 23, which was not investigated.
