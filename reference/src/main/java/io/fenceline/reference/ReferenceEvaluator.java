@@ -189,10 +189,12 @@ public final class ReferenceEvaluator {
         case Node.BarDate date -> mapKeys(_ -> date.field().computeValue(schedule, bar));
         case Node.Elementwise call when call.operator().equals(OperatorCatalog.GROUP_PAIR) ->
             mapKeys(key -> encodePair(getArguments(node, key, bar)));
-        case Node.Elementwise call ->
-            mapKeys(key ->
-                ReferenceElementwise.evaluateCall(
-                    call.operator().getName(), getArguments(node, key, bar)));
+        case Node.Elementwise call -> {
+          double[][] argumentRows = getArgumentRows(node, bar);
+          String name = call.operator().getName();
+          yield mapKeys(
+              key -> ReferenceElementwise.evaluateCall(name, selectKey(argumentRows, key)));
+        }
         case Node.TimeSeries call when call.options().contains("horizon") ->
             mapKeys(key ->
                 applyFit(
@@ -201,20 +203,14 @@ public final class ReferenceEvaluator {
                     call.options(),
                     key,
                     bar));
-        case Node.TimeSeries call -> {
-          IntFunction<IntFunction<double[]>> histories = getHistories(node, call.options(), bar);
-          IntToDoubleFunction valueOfKey =
-              key -> ReferenceTimeSeries.evaluateCall(call, histories.apply(key));
-          // The empty key has only nulls, and so reads every age that another key can.
-          var _ = valueOfKey.applyAsDouble(0);
-          yield mapKeysInParallel(valueOfKey);
-        }
+        case Node.TimeSeries call -> computeTimeSeries(call, bar);
         case Node.Panel call -> computePanel(call, bar);
         case Node.TableCall call -> computeTableCall(call, bar);
         case Node.CrossSection call -> {
+          double[][] argumentRows = getArgumentRows(node, bar);
           List<double[]> arguments =
               IntStream.range(0, keys.size())
-                  .mapToObj(key -> getArguments(node, key, bar))
+                  .mapToObj(key -> selectKey(argumentRows, key))
                   .toList();
           double[] values = ReferenceCrossSection.evaluateCall(call, arguments);
           yield mapKeys(key -> values[key]);
@@ -258,6 +254,22 @@ public final class ReferenceEvaluator {
       };
     }
 
+    private double[] computeTimeSeries(Node.TimeSeries call, long bar) {
+      Map<Integer, double[][]> rowsByAge = new ConcurrentHashMap<>();
+      IntFunction<IntFunction<double[]>> histories =
+          getHistories(call, call.options(), bar, rowsByAge);
+      IntToDoubleFunction valueOfKey =
+          key -> ReferenceTimeSeries.evaluateCall(call, histories.apply(key));
+      // The empty key has only nulls, and so reads every age that another key can.
+      double emptyKeyValue = valueOfKey.applyAsDouble(0);
+      // Before the first record, all keys have its history.
+      return rowsByAge.values().stream()
+              .flatMap(Arrays::stream)
+              .allMatch(ReferenceEvaluator::isUniform)
+          ? mapKeys(_ -> emptyKeyValue)
+          : mapKeysInParallel(valueOfKey);
+    }
+
     /** The user's function is the definition, so only its table is derived here. */
     private double[] computeTableCall(Node.TableCall call, long lastTableBar) {
       List<Long> bars =
@@ -299,7 +311,8 @@ public final class ReferenceEvaluator {
               ? schedule.getFirstBarOfSession(schedule.getSession(bar)) - 1
               : bar;
       return ReferenceTimeSeries.fitForecast(
-          keyIndexes.mapToObj(getHistories(node, options, lastBar)).toList(), options);
+          keyIndexes.mapToObj(getHistories(node, options, lastBar, new HashMap<>())).toList(),
+          options);
     }
 
     private double applyFit(
@@ -311,8 +324,8 @@ public final class ReferenceEvaluator {
     }
 
     /** Maps a key and an age to the arguments of {@code node}. It looks up each age's rows once. */
-    private IntFunction<IntFunction<double[]>> getHistories(Node node, Options options, long bar) {
-      Map<Integer, double[][]> rowsByAge = new ConcurrentHashMap<>();
+    private IntFunction<IntFunction<double[]>> getHistories(
+        Node node, Options options, long bar, Map<Integer, double[][]> rowsByAge) {
       return key ->
           age -> {
             double[][] argumentRows = rowsByAge.get(age);
@@ -320,11 +333,7 @@ public final class ReferenceEvaluator {
               argumentRows = getArgumentRows(node, findBarOfAge(bar, age, options.getScope()));
               rowsByAge.put(age, argumentRows);
             }
-            double[] values = new double[argumentRows.length];
-            for (int index = 0; index < values.length; index++) {
-              values[index] = argumentRows[index][key];
-            }
-            return values;
+            return selectKey(argumentRows, key);
           };
     }
 
@@ -333,11 +342,21 @@ public final class ReferenceEvaluator {
     }
 
     private double[] getArguments(Node node, int key, long bar) {
-      List<Integer> arguments = node.arguments();
-      double[] values = new double[arguments.size()];
-      Arrays.setAll(values, index -> getRow(arguments.get(index), bar)[key]);
-      return values;
+      return selectKey(getArgumentRows(node, bar), key);
     }
+  }
+
+  private static double[] selectKey(double[][] rows, int key) {
+    double[] values = new double[rows.length];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = rows[index][key];
+    }
+    return values;
+  }
+
+  /** Returns whether all values have the same bits. */
+  private static boolean isUniform(double[] row) {
+    return Arrays.equals(row, 0, row.length - 1, row, 1, row.length);
   }
 
   /** Returns -1, at which every expression of a calendar is null, if the scope has no such bar. */

@@ -31,6 +31,7 @@ final class TrialChecks implements AutoCloseable {
 
   private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
   private final List<Check> checks = new ArrayList<>();
+  private final long startNanos = System.nanoTime();
   private final FencelineClient client;
   private final DeskData data;
   private final SplittableRandom random;
@@ -102,7 +103,9 @@ final class TrialChecks implements AutoCloseable {
       }
     }
     System.out.println("Rows or windows compared: " + String.join(", ", passed));
-    reporter.accept("%d of %d passed".formatted(passed.size(), checks.size()));
+    reporter.accept(
+        "%d of %d passed in %.0f s"
+            .formatted(passed.size(), checks.size(), (System.nanoTime() - startNanos) / 1e9));
     return passed.size() == checks.size();
   }
 
