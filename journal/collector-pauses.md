@@ -60,9 +60,27 @@ In four whole desks the workers then took 39 to 42 GB with their host cache, aga
 
 A heap of 6 GiB or more also has its initial third mapped while the worker is idle, at 160 MB a second. Such a host has memory to spare, and a smaller one keeps the earlier rule. Its gain was not measured alone.
 
+## A fixed heap
+
+A profile of the whole desk at e7443157 still had four pauses of 85 to 128 ms in two workers, and they made up a third of the two slowest interactive runs. In them, 80 to 90% of the collector's samples were in `memcpy`,
+and they copied for longer than the whole young generation needs in mapped pages. With 10% free, G1 has no spare regions, and so commits them within the pause. No thread can map those first, because a commit replaces the mapping.
+Each growth also moves the young generation, which has the highest regions, so that runs allocate in new pages. One slow run had over a third of its samples in `RowPool`'s allocation.
+
+A heap of 6 GiB or more is now committed at once. The thread maps its highest seventh, and then the lowest regions up to a ninth of the heap beyond what has survived. `G1ReservePercent=25` starts the marking early enough that garbage does not fill the heap.
+
+These trials alternated on 4 shared vCPUs. They are of a synthetic load with a heap of 4 GiB: 280 MB/s of garbage, live rows that grow by 40 MB/s, and a task's 340 MB of rows every 2 s, for 30 s.
+
+| | pauses | their sum, ms | longest, ms | their system time, s | marking cycles | resident, GB |
+|---|---|---|---|---|---|---|
+| growing | 132; 170; 135 | 1,095; 1,066; 1,346 | 96; 158; 299 | 0.85; 0.95; 1.19 | 24; 31; 25 | 2.6; 2.5; 2.6 |
+| fixed, a third mapped ahead, a reserve of 20% | 43; 43 | 567; 369 | 32; 21 | 0.15; 0.07 | 6; 6 | 4.1; 4.1 |
+| **fixed, a quarter mapped ahead, a reserve of 25%** | 43; 43; 43 | 478; 540; 432 | 45; 43; 39 | 0.14; 0.14; 0.13 | 6; 6; 6 | 3.7; 3.8; 3.8 |
+
+The cost is memory under a light but lasting load. The desk's workers were near their limit before. Smaller heaps still grow, because their hosts may need the memory.
+
 ## What is left
 
-- **Slow page faults.** In one trial on a very busy machine, two workers' heaps grew faster than their pages could be mapped. Pauses reached 1.2 s, with 0.5 s of system time and 0.03 s of user time,
+- **Slow page faults,** in heaps under 6 GiB. In one trial on a very busy machine, two workers' heaps grew faster than their pages could be mapped. Pauses reached 1.2 s, with 0.5 s of system time and 0.03 s of user time,
   and the cluster fell behind for the whole trial. Only a heap that is mapped before the load would avoid that.
 - **Saturated or stolen cores.** With 7 to 10% of CPU steal, the desk had pauses of 400 to 640 ms, of which up to 250 ms went to reaching the safepoint. Threads at nice 10 may be the cause, which is not tested with batch threads; [a later entry](late-windows.md#what-did-not-help) has a test without them.
   To test it, give half of the workers `-XX:JavaPriority1_To_OSPriority=2 -XX:JavaPriority2_To_OSPriority=1`.

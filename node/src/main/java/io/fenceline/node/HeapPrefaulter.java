@@ -32,6 +32,12 @@ final class HeapPrefaulter {
   /** The most that one check maps without load. A restarted node thus takes part of a core. */
   private static final long IDLE_STEP_BYTE_COUNT = 32 << 20;
 
+  /** The regions of a worker's young generation and of its survivors are a seventh of the heap. */
+  private static final int HEAP_TO_YOUNG_RATIO = 7;
+
+  /** A fixed heap has a quarter mapped beyond what has survived, including its young regions. */
+  private static final int HEAP_TO_HEADROOM_RATIO = 4;
+
   private static final Pattern G1_HEAP_START =
       Pattern.compile("garbage-first heap .*\\[0x(\\p{XDigit}+),");
 
@@ -43,8 +49,10 @@ final class HeapPrefaulter {
   private @Nullable OptionalLong heapAddress;
   private long populatedByteCount;
 
-  /** Whether it maps the whole committed heap, also before there is any load. */
-  private final boolean mapsIdleHeap = Boolean.getBoolean("fenceline.prefaultsIdleHeap");
+  /** Whether the whole heap is committed. Its headroom is then mapped before there is any load. */
+  private final boolean isHeapFixed =
+      Boolean.getBoolean("fenceline.prefaultsIdleHeap")
+          && Runtime.getRuntime().totalMemory() == Runtime.getRuntime().maxMemory();
 
   private HeapPrefaulter() {}
 
@@ -78,27 +86,47 @@ final class HeapPrefaulter {
         : Math.min(committedByteCount, GROWTH_FACTOR * survivingByteCount);
   }
 
+  static long chooseFixedHeapByteCount(
+      long survivingByteCount, long heapByteCount, long populatedByteCount) {
+    long maxByteCount =
+        Math.min(heapByteCount, survivingByteCount + heapByteCount / HEAP_TO_HEADROOM_RATIO);
+    return Math.clamp(
+        populatedByteCount + IDLE_STEP_BYTE_COUNT,
+        chooseByteCount(survivingByteCount, maxByteCount),
+        maxByteCount);
+  }
+
   /**
-   * G1 promotes into its lowest regions. A call blocks the process's mmap calls, so it is short.
+   * Returns the offset of the page that is mapped after {@code populatedByteCount}. G1 allocates in
+   * the highest regions of a fixed heap, so those come first, and promotes into the lowest ones.
    */
+  static long getFixedHeapOffset(long heapByteCount, long populatedByteCount) {
+    long youngByteCount = heapByteCount / HEAP_TO_YOUNG_RATIO & -LinuxCalls.HUGE_PAGE_BYTE_COUNT;
+    return populatedByteCount < youngByteCount
+        ? heapByteCount - populatedByteCount - LinuxCalls.HUGE_PAGE_BYTE_COUNT
+        : populatedByteCount - youngByteCount;
+  }
+
+  /** A call blocks the process's mmap calls, so it is short. */
   private void populateHeap() {
     long committedByteCount = Runtime.getRuntime().totalMemory();
-    long byteCount =
-        chooseByteCount(
-            survivorPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum(),
-            committedByteCount);
+    long survivingByteCount =
+        survivorPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     populatedByteCount = Math.min(populatedByteCount, committedByteCount);
-    if (mapsIdleHeap) {
-      byteCount =
-          Math.clamp(populatedByteCount + IDLE_STEP_BYTE_COUNT, byteCount, committedByteCount);
-    }
+    long byteCount =
+        isHeapFixed
+            ? chooseFixedHeapByteCount(survivingByteCount, committedByteCount, populatedByteCount)
+            : chooseByteCount(survivingByteCount, committedByteCount);
     if (populatedByteCount >= byteCount) {
       return;
     }
     heapAddress = heapAddress == null ? findHeapAddress() : heapAddress;
     while (heapAddress.isPresent() && populatedByteCount < byteCount) {
-      LinuxCalls.populateHugePage(
-          MemorySegment.ofAddress(heapAddress.getAsLong() + populatedByteCount));
+      long offset =
+          isHeapFixed
+              ? getFixedHeapOffset(committedByteCount, populatedByteCount)
+              : populatedByteCount;
+      LinuxCalls.populateHugePage(MemorySegment.ofAddress(heapAddress.getAsLong() + offset));
       populatedByteCount += LinuxCalls.HUGE_PAGE_BYTE_COUNT;
     }
   }

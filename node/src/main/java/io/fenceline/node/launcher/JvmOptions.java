@@ -197,18 +197,22 @@ public final class JvmOptions {
 
   /**
    * The first use of a page is costly, so the heap starts at its usual size, grows only with the
-   * live data and never shrinks: journal/collector-pauses.md. The serial collector is the smallest.
+   * live data and never shrinks. G1 grows a heap within a pause, so a large one is committed at
+   * once and mapped ahead of its use: journal/collector-pauses.md. The serial collector is the
+   * smallest.
    */
   private static List<String> listWorkerOptions(
       int processorCount, int heapMegabytes, boolean mayBeSpare) {
     String maxHeap = "-Xmx" + heapMegabytes + "m";
+    boolean isHeapFixed = !mayBeSpare && heapMegabytes >= MIN_PREFAULTED_HEAP_MEGABYTES;
     return processorCount > 2
         ? List.of(
             "-XX:+UseG1GC",
             PREFAULT_OPTION,
-            "-Dfenceline.prefaultsIdleHeap="
-                + (!mayBeSpare && heapMegabytes >= MIN_PREFAULTED_HEAP_MEGABYTES),
-            "-Xms" + (mayBeSpare ? 16 : heapMegabytes / 3) + "m",
+            "-Dfenceline.prefaultsIdleHeap=" + isHeapFixed,
+            "-Xms" + (isHeapFixed ? heapMegabytes : mayBeSpare ? 16 : heapMegabytes / 3) + "m",
+            // Marking starts so early that garbage leaves this part of a fixed heap unused.
+            "-XX:G1ReservePercent=" + (isHeapFixed ? 25 : 10),
             maxHeap,
             "-XX:MaxNewSize=" + heapMegabytes / 8 + "m",
             "-XX:GCTimeRatio=4",
