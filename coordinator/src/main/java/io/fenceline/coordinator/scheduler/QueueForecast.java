@@ -9,6 +9,8 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import io.fenceline.protocol.gate.RunGroup;
+import io.fenceline.core.schedule.WindowRange;
 import java.util.stream.DoubleStream;
 
 /**
@@ -22,6 +24,9 @@ final class QueueForecast {
 
   private final Map<Burst, Double> nanosByBurst = new HashMap<>();
 
+  /** The queued CPU time of each owner, apart from the largest sweep or burst. */
+  private final Map<RunOwner, Double> furtherNanosByOwner = new HashMap<>();
+
   /** For each burst that was asked about, the queued CPU time before each of its runs. */
   private final Map<Burst, Map<RunDemand, Double>> aheadNanosByBurst = new HashMap<>();
 
@@ -33,11 +38,7 @@ final class QueueForecast {
 
   QueueForecast(Collection<RunOwner> owners, int coreCount) {
     this.coreCount = Math.max(1, coreCount);
-    owners.stream()
-        .flatMap(owner -> owner.bursts.stream())
-        .forEach(burst ->
-            nanosByBurst.put(
-                burst, burst.runs.stream().mapToDouble(RunDemand::getQueuedNanos).sum()));
+    owners.forEach(this::addOwner);
     ownerNanos =
         owners.stream().mapToDouble(owner -> streamBurstNanos(owner).sum()).sorted().toArray();
     prefixSums = new double[ownerNanos.length + 1];
@@ -52,12 +53,11 @@ final class QueueForecast {
   }
 
   /**
-   * Returns the time that the runs of {@code owner} need. The largest burst is left out, because
+   * Returns the time that the runs of {@code owner} need. The largest sweep or burst is left out, because
    * one sweep or large run does not delay its owner's next run.
    */
   long estimateQueueSeconds(RunOwner owner) {
-    DoubleSummaryStatistics bursts = streamBurstNanos(owner).summaryStatistics();
-    return bursts.getCount() < 2 ? 0 : estimateSeconds(bursts.getSum() - bursts.getMax());
+    return estimateSeconds(furtherNanosByOwner.getOrDefault(owner, 0.0));
   }
 
   /**
@@ -68,9 +68,36 @@ final class QueueForecast {
         aheadNanosByBurst
             .computeIfAbsent(run.burst, QueueForecast::sumEarlierRuns)
             .getOrDefault(run, nanosByBurst.getOrDefault(run.burst, 0.0));
-    double turnNanos = aheadNanos + Math.min(run.getQueuedNanos(), TURN_NANOS);
+    double turnNanos = aheadNanos + Math.min(estimateQueuedNanos(run), TURN_NANOS);
     return estimateSeconds(
         streamBurstNanos(run.burst.owner).map(nanos -> Math.min(nanos, turnNanos)).sum());
+  }
+
+  private void addOwner(RunOwner owner) {
+    // A sweep has several bursts if its runs differ in size, or arrive over many seconds.
+    Map<Object, Double> nanosBySweepOrBurst = new HashMap<>();
+    for (Burst burst : owner.bursts) {
+      for (RunDemand run : burst.runs) {
+        RunGroup sweep = run.spec.group();
+        double nanos = estimateQueuedNanos(run);
+        nanosByBurst.merge(burst, nanos, Double::sum);
+        nanosBySweepOrBurst.merge(sweep == null ? burst : sweep.groupId(), nanos, Double::sum);
+      }
+    }
+    if (nanosBySweepOrBurst.size() > 1) {
+      DoubleSummaryStatistics sizes =
+          nanosBySweepOrBurst.values().stream().mapToDouble(nanos -> nanos).summaryStatistics();
+      furtherNanosByOwner.put(owner, sizes.getSum() - sizes.getMax());
+    }
+  }
+
+  /** Includes the columns that the run's tasks wait for, because those take the same cores. */
+  private static double estimateQueuedNanos(RunDemand run) {
+    long windowCount = run.countUnreservedWindows();
+    return windowCount == 0
+        ? 0
+        : run.getQueuedNanos()
+            + run.spec.flow().cost().estimateBucketNanos(new WindowRange(0, windowCount));
   }
 
   private static Map<RunDemand, Double> sumEarlierRuns(Burst burst) {
@@ -81,7 +108,7 @@ final class QueueForecast {
     double aheadNanos = 0;
     for (RunDemand run : runs) {
       aheadNanosByRun.put(run, aheadNanos);
-      aheadNanos += run.getQueuedNanos();
+      aheadNanos += estimateQueuedNanos(run);
     }
     return aheadNanosByRun;
   }

@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.core.schedule.WindowRange;
 import org.junit.jupiter.api.Test;
 
 /** Each window costs a millisecond, and the cluster has two cores. */
@@ -30,6 +34,18 @@ class QueueForecastTest {
 
     // While bob's two further runs get 40 s, alice gets as much and carol her 10 s.
     assertThat(cluster.scheduler.getLoad().queueSecondsByOwner()).isEqualTo(Map.of("bob", 45L));
+  }
+
+  @Test
+  void queuedWorkIncludesTheColumnsThatTasksWaitFor() {
+    cluster.advanceMillis(200);
+    long earlierMillis = cluster.scheduler.estimateQueuedMillis();
+    var cost = new CostEstimate(0, 1_000, 0, false, 0, Times.MILLISECOND, 0, 0, 0);
+
+    cluster.submitRun("bob", RunMode.BATCH, new WindowRange(0, 20_000), "input", cost);
+    cluster.advanceMillis(200);
+
+    assertThat(cluster.scheduler.estimateQueuedMillis() - earlierMillis).isEqualTo(20_020);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -109,6 +110,32 @@ public record Fragment(
     return streamBucketedFragments()
         .mapToLong(input -> input.estimateWindowCost() * countWindowsPerWindow(input))
         .sum();
+  }
+
+  /**
+   * Estimates its share of the CPU nanoseconds that the shared columns with one bucket spend on each
+   * of its windows. {@code getReaderCount} has the number of flows that read a node, by its hash.
+   */
+  public long estimateSharedWindowCost(ToIntFunction<ContentHash> getReaderCount) {
+    Map<ContentHash, Long> nanosByColumnId = new HashMap<>();
+    List<Fragment> readers = new ArrayList<>(List.of(this));
+    indexColumns().values().forEach(column -> readers.add(column.fragment()));
+    for (Fragment reader : readers) {
+      Iterator<Integer> ids = reader.plan.listColumnIds().iterator();
+      for (Column column : reader.columns) {
+        ContentHash hash = reader.plan.getNodeHash(ids.next());
+        if (column.purpose() == Column.Purpose.SHARING && column.bucketCount() <= 1) {
+          Fragment input = column.fragment();
+          nanosByColumnId.computeIfAbsent(
+              column.id(),
+              _ ->
+                  input.estimateWindowCost()
+                      * countWindowsPerWindow(input)
+                      / getReaderCount.applyAsInt(hash));
+        }
+      }
+    }
+    return nanosByColumnId.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Estimates the size of one window's result. */

@@ -7,6 +7,8 @@ import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.time.Duration;
 import java.util.List;
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.fragment.Fragment;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -47,12 +49,27 @@ public final class NodeUses {
     return SharingPolicy.chooseSharedNodes(plan, keyCount, windowCount, useCounts);
   }
 
+  /**
+   * Estimates the CPU time of a window of the shared columns of {@code fragment}, each divided among
+   * the flows that have it. No gateway knows whether workers have a column's blocks.
+   */
+  long estimateSharedWindowNanos(Fragment fragment) {
+    return fragment.estimateSharedWindowCost(hash -> {
+      AtomicInteger count = counts.getIfPresent(getKey(fragment.plan(), hash));
+      return count == null ? 1 : Math.max(1, count.get());
+    });
+  }
+
   public void clearCounts() {
     counts.invalidateAll();
   }
 
   /** A collision costs only time. */
   private static long getKey(Plan plan, int nodeId) {
-    return plan.getNodeHash(nodeId).toLong() + plan.getSchedule().getDelay();
+    return getKey(plan, plan.getNodeHash(nodeId));
+  }
+
+  private static long getKey(Plan plan, ContentHash nodeHash) {
+    return nodeHash.toLong() + plan.getSchedule().getDelay();
   }
 }

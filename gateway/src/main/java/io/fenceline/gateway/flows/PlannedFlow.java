@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * A flow that is cut into fragments for one run, and what that run is estimated to cost.
  *
- * @param jointWindowNanos the run's share of a window of its {@link SweepGroup}, if it has one
+ * @param columnWindowNanos the run's share of a window of its shared columns, and of its {@link
+ *     SweepGroup} if it has one
  */
 public record PlannedFlow(
     BoundFlow flow,
@@ -32,13 +33,20 @@ public record PlannedFlow(
     boolean isRecomputed,
     Fragment fragment,
     ColumnChoice columns,
-    long jointWindowNanos) {
+    long columnWindowNanos) {
   private static final long BATCH_NANOS_PER_RECORD = 15;
   private static final long REPLAY_NANOS_PER_RECORD = 300;
   private static final long REPLAY_LOOKBACK_NANOS_PER_RECORD = 100;
 
   /** The memory that an interpreter with pandas and its call do not share with others. */
   private static final long PYTHON_SANDBOX_BYTE_COUNT = 128 << 20;
+
+  /** Returns this flow with its share of the cost of its shared columns. */
+  public PlannedFlow addSharedCost(NodeUses nodeUses) {
+    long sharedNanos = nodeUses.estimateSharedWindowNanos(fragment);
+    return new PlannedFlow(
+        flow, mode, isRecomputed, fragment, columns, columnWindowNanos + sharedNanos);
+  }
 
   public FlowDescriptor createDescriptor(ClusterClients cluster, WindowRange windows) {
     return describeRun(
@@ -107,7 +115,7 @@ public record PlannedFlow(
         fragment.estimateMemoryBytes(),
         false,
         0,
-        jointWindowNanos,
+        columnWindowNanos,
         0,
         0,
         0);
@@ -151,7 +159,7 @@ public record PlannedFlow(
         fragment.estimateMemoryBytes() + estimateSandboxBytes(),
         plan.hasStates(),
         expected.estimateBucketWarmUpCost(),
-        expected.estimateBucketWindowCost(),
+        expected.estimateBucketWindowCost() + columnWindowNanos,
         allowsThreads ? fragment.estimateResultBytes() : 0,
         stages.warmUpNanos(),
         // All workers scan for a task, as many threads would.

@@ -99,7 +99,8 @@ public record SweepGroup(Column column, ColumnChoice choice, long runWindowNanos
         new SweepGroup(
             column,
             new ColumnChoice(keyCount, sharedIds, parameters, windowNanos * windowCount),
-            windowNanos / members.size()));
+            (windowNanos + nodeUses.estimateSharedWindowNanos(column.fragment()))
+                / members.size()));
   }
 
   private static List<Plan> listPlans(List<Member> members) {

@@ -48,6 +48,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import io.fenceline.protocol.gate.RunGroup;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
@@ -158,6 +159,7 @@ final class RunPlanner {
                                 Objects.requireNonNull(sealed), request.from(), request.to())))
                 .toList(),
             binder.getNodeUses());
+    RunGroup sweep = sweepId == null ? null : new RunGroup(sweepId, combinations.size());
     return mapConcurrently(
         combinations.size(),
         index -> {
@@ -170,7 +172,7 @@ final class RunPlanner {
           }
           SweepGroup group = groups.get(selectSweptParameters(flow, grid));
           return new Submission.NewRun(
-              createSpec(runId, owner, flow, sealed, request, sweepId, group));
+              createSpec(runId, owner, flow, sealed, request, sweep, group));
         });
   }
 
@@ -276,7 +278,7 @@ final class RunPlanner {
       BoundFlow flow,
       @Nullable SealedInputs sealed,
       RunRequest request,
-      @Nullable ContentHash sweepId,
+      @Nullable RunGroup sweep,
       @Nullable SweepGroup group) {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
@@ -325,7 +327,7 @@ final class RunPlanner {
     }
     PlannedFlow planned =
         group == null
-            ? flow.planRun(mode, request.recompute(), sharedNodeIds)
+            ? flow.planRun(mode, request.recompute(), sharedNodeIds).addSharedCost(binder.getNodeUses())
             : group.planRun(flow);
     return new RunSpec(
         runId,
@@ -343,10 +345,10 @@ final class RunPlanner {
                 notes,
                 links,
                 planned.describeSharedColumns(),
-                sweepId,
+                sweep == null ? null : sweep.groupId(),
                 checker.getStartTime(),
                 request.tags())),
-        null,
+        sweep,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode),
         null,
         sealed == null ? null : sealed.listPinnedIds(flow.sources()),

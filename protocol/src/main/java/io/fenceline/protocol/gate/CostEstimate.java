@@ -11,8 +11,9 @@ import io.fenceline.core.schedule.WindowRange;
  * @param memoryBytes the heap that one task or stream needs
  * @param isSequential whether each window needs the one before it, so that one task is fastest
  * @param bucketSetupNanos the CPU time of the lookback of the columns that are split into buckets,
- *     or the run's share of a joint column, which tasks only wait for
- * @param bucketWindowNanos the same for each window
+ *     which tasks only wait for
+ * @param bucketWindowNanos the same for each window, with the run's share of its shared and joint
+ *     columns
  * @param windowByteCount the size of a window's result, or 0 if a task has only one thread
  * @param stageSetupNanos the part of {@code setupNanos} that a task's threads divide by keys
  * @param stageWindowNanos the same part of {@code windowNanos}

@@ -3,9 +3,13 @@ package io.fenceline.protocol.gate;
 import io.fenceline.core.ContentHash;
 
 /**
- * The runs of a sweep that releases up to 0.3.0 evaluated together. It is only read from their logs
- * and state, and has no effect.
+ * The runs that one request has submitted. Only the scheduler's estimate of a user's queue time
+ * reads it.
  *
- * @param cost the cost of evaluating all of them together
+ * @param cost unused. Releases up to 0.3.0 logged the cost of evaluating all runs together
  */
-public record RunGroup(ContentHash groupId, int runCount, CostEstimate cost) {}
+public record RunGroup(ContentHash groupId, int runCount, CostEstimate cost) {
+  public RunGroup(ContentHash groupId, int runCount) {
+    this(groupId, runCount, new CostEstimate(0, 0, 0));
+  }
+}

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaySpeed the multiple of real time at which a replay runs; 0 is flat out
  * @param metadata opaque to the gate, and returned with every status; at most {@link
  *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
- * @param group null for a run that is evaluated alone
+ * @param group null outside a sweep
  * @param supervision null for a run that needs no gateway
  * @param previewGateway for a preview, where its results go instead of the stores
  * @param pinnedDatasetIds the generations that its user chose by naming a snapshot, from which it

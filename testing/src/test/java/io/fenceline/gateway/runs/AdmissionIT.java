@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Timeout;
 
 /** Without a worker, no run finishes. */
@@ -81,6 +84,56 @@ class AdmissionIT {
 
     assertThat(delayCount).hasValue(1);
     assertThat(listRunIds("alice")).containsExactly(runId);
+  }
+
+  @Test
+  void sweepWhoseRunsDifferInSizeAddsNoQueueTime() {
+    var client = new FencelineClient(addUser("frank", "--max-queue-seconds=1"), Duration.ZERO);
+    String flow =
+        "input prices\nbar 1s\nparam n = 3\nparam k = 1\n"
+            + "output x = ts_median(last(prices.price) + k, n)";
+    List<Run> runs =
+        client.submitSweep(
+            RunRequest.builder(flow).build(),
+            Map.of("n", List.of(2.0, 2_000.0), "k", List.of(1.0, 2.0, 3.0)));
+    // The scheduler's forecast that has a later run also has the whole sweep.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            clients.gate().getClusterLoad().activeRunCountByOwner().getOrDefault("frank", 0)
+                == runs.size());
+    var otherClient = new FencelineClient(addUser("grace", "--max-queue-seconds=1000000000"));
+    await()
+        .pollInterval(Duration.ofMillis(600))
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              submitRun(otherClient);
+              return clients.gate().getClusterLoad().queueSecondsByOwner().containsKey("grace");
+            });
+
+    assertThat(submitRun(client)).isIn(listRunIds("frank"));
+  }
+
+  /** The first sweep's runs share a column, and the second's are evaluated jointly. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ts_median(p, 50) * k", "cs_sum(ts_median(p, 60)) * k"})
+  void estimatedWorkOfASweepIncludesWhatItsRunsShare(String output) {
+    String flow =
+        "input prices\nbar 1m\nparam k = 1\nlet p = last(prices.price)\noutput x = " + output;
+    FencelineClient client = cluster.getClient();
+    Run isolated = client.submitRun(RunRequest.builder(flow).setRecompute(true).build());
+
+    List<Run> runs =
+        client.submitSweep(RunRequest.builder(flow).build(), Map.of("k", List.of(2.0, 3.0, 4.0)));
+
+    assertThat(runs).allSatisfy(run -> assertThat(run.sharedColumns()).isNotEmpty());
+    assertThat(runs.stream().mapToDouble(AdmissionIT::estimateWorkNanos).sum())
+        .isBetween(0.7 * estimateWorkNanos(isolated), 2 * estimateWorkNanos(isolated));
+  }
+
+  private static double estimateWorkNanos(Run run) {
+    return clients.gate().getRunSpec(RunId.parse(run.runId())).estimateWorkNanos();
   }
 
   @Test
