@@ -65,7 +65,7 @@ public final class Scheduler {
     this.clock = clock;
     nextBacklogCheckNanos = clock.getAsLong();
     workers = new WorkerPool(clock.getAsLong());
-    standbyPlanner = new StandbyPlanner(workers, clock.getAsLong());
+    standbyPlanner = new StandbyPlanner(workers, this::revokeLease, clock.getAsLong());
     shards =
         IntStream.range(0, shardCount)
             .mapToObj(GroupId::ofGateShard)
@@ -73,10 +73,7 @@ public final class Scheduler {
                 groupId -> new ShardView(groupId, queue, workers, grantLatency, this::notifyWorker))
             .toList();
     revoker =
-        new LeaseRevoker(
-            workers,
-            repeatBudget,
-            (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason));
+        new LeaseRevoker(workers, repeatBudget, this::revokeLease);
   }
 
   public WatchWork createWatch(GroupId groupId) {
@@ -327,6 +324,10 @@ public final class Scheduler {
     return attemptIndex < 2
         ? 0
         : RETRY_BACKOFF_NANOS << Math.min(attemptIndex - 2, MAX_BACKOFF_EXPONENT);
+  }
+
+  private void revokeLease(Placement attempt, String reason) {
+    getShard(attempt.run).addRevocation(attempt, reason);
   }
 
   private void resizeStream(RunId runId, long bytes) {

@@ -7,6 +7,7 @@ import io.fenceline.protocol.gate.TaskKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Keeps a standby for each live stream on a second worker, where there is spare capacity. */
@@ -17,10 +18,12 @@ final class StandbyPlanner {
   private static final long ADOPTION_NANOS = 3 * Times.SECOND;
 
   private final WorkerPool workers;
+  private final StreamBalancer balancer;
   private long nextPlanNanos;
 
-  StandbyPlanner(WorkerPool workers, long nowNanos) {
+  StandbyPlanner(WorkerPool workers, BiConsumer<Placement, String> revoker, long nowNanos) {
     this.workers = workers;
+    balancer = new StreamBalancer(workers, revoker);
     nextPlanNanos = nowNanos + ADOPTION_NANOS;
   }
 
@@ -48,6 +51,7 @@ final class StandbyPlanner {
     for (Placement stream : uncoveredStreams.values()) {
       workers.chooseStandbyWorker(stream, nowNanos).ifPresent(worker -> worker.addStandby(stream));
     }
+    balancer.balanceStreams(nowNanos);
     for (WorkerState worker : workers.listWorkers()) {
       worker.standbys.isPlanned = true;
       if (worker.standbys.differsFromPlan()) {

@@ -353,21 +353,24 @@ final class WorkerPool {
     RunId runId = stream.run.spec.runId();
     double sharingNanos = computeSharingNanos(flow);
     return workers.values().stream()
-        .filter(worker ->
-            (flow.cost().hasSmallState()
-                    || worker.streamLoad.getWindowNanos()
-                        <= MAX_STANDBY_LOAD_NANOS * worker.getCapacity().slotCount())
-                && worker.memory.getFreeStreamBytes() >= flow.cost().memoryBytes()
-                && worker.memory.getIdleStreamBytes() - flow.cost().memoryBytes()
-                    >= worker.memory.getStreamCapacityBytes() / 4)
-        .filter(worker ->
-            worker.acceptsStandbys(nowNanos)
-                && (!worker.isSpare() || worker.getStreamCount() > 0)
-                && worker.canRunKernel(flow)
-                && !worker.standbys.placedRunIds.containsKey(runId))
+        .filter(worker -> canRunStandby(worker, stream, nowNanos))
         .min(
             Comparator.comparingDouble(
                 worker -> computeStreamCost(worker, flow, runId, sharingNanos)));
+  }
+
+  static boolean canRunStandby(WorkerState worker, Placement stream, long nowNanos) {
+    FlowDescriptor flow = stream.run.getSizedFlow();
+    return (flow.cost().hasSmallState()
+            || worker.streamLoad.getWindowNanos()
+                <= MAX_STANDBY_LOAD_NANOS * worker.getCapacity().slotCount())
+        && worker.memory.getFreeStreamBytes() >= flow.cost().memoryBytes()
+        && worker.memory.getIdleStreamBytes() - flow.cost().memoryBytes()
+            >= worker.memory.getStreamCapacityBytes() / 4
+        && worker.acceptsStandbys(nowNanos)
+        && (!worker.isSpare() || worker.getStreamCount() > 0)
+        && worker.canRunKernel(flow)
+        && !worker.standbys.placedRunIds.containsKey(stream.run.spec.runId());
   }
 
   private double computeSharingNanos(FlowDescriptor flow) {
