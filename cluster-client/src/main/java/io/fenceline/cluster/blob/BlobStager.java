@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import io.fenceline.cluster.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,12 @@ final class BlobStager {
    */
   private static final Duration BACKGROUND_HEDGE_DELAY = Duration.ofSeconds(5);
 
+  /** For this time a restarted store compiles its code, maps its memory and receives repairs. */
+  private static final long COLD_UPTIME_SECONDS = 15;
+
+  /** While no store is this old, as in a new cluster, none is faster than the others. */
+  private static final long WARM_UPTIME_SECONDS = 60;
+
   private record FirstReceipt(NodeInfo store, long elapsedNanos) {}
 
   private final Transport transport;
@@ -56,6 +63,7 @@ final class BlobStager {
   private @Nullable FirstReceipt firstReceipt;
   private List<ContentDigest> digests = List.of();
   private long lastDiskNanos;
+  private List<NodeInfo> coldStores = List.of();
 
   BlobStager(
       Transport transport,
@@ -75,9 +83,11 @@ final class BlobStager {
     List<NodeInfo> upStores =
         activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
     List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
+    // A further copy of a large blob would cost more than the wait.
+    coldStores = request.isLive() || !request.isBulk() ? listColdStores(activeStores) : List.of();
     NodeId cachingStoreId =
         candidates.stream()
-            .filter(store -> !transport.isSuspected(store.address()))
+            .filter(store -> !transport.isSuspected(store.address()) && !coldStores.contains(store))
             .map(NodeInfo::nodeId)
             .findFirst()
             .orElse(null);
@@ -134,6 +144,20 @@ final class BlobStager {
     }
   }
 
+  private static List<NodeInfo> listColdStores(List<NodeStatus> stores) {
+    return stores.stream().anyMatch(store -> getUptimeSeconds(store) >= WARM_UPTIME_SECONDS)
+        ? stores.stream()
+            .filter(store -> getUptimeSeconds(store) < COLD_UPTIME_SECONDS)
+            .map(NodeStatus::node)
+            .toList()
+        : List.of();
+  }
+
+  /** A new catalog leader has no metrics until the next heartbeat. Such a store is neither. */
+  private static long getUptimeSeconds(NodeStatus store) {
+    return store.metrics().getOrDefault(NodeContext.UPTIME_METRIC, COLD_UPTIME_SECONDS);
+  }
+
   /** Puts the best store that is up in each failure domain first. */
   private List<NodeInfo> rankCandidates(List<NodeStatus> stores, List<NodeInfo> upStores) {
     Set<NodeInfo> ranked =
@@ -166,7 +190,7 @@ final class BlobStager {
 
   private StoreState observeStore(
       HedgedCall<StagingReply> call, NodeInfo store, RequestState state) {
-    return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store));
+    return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store), coldStores.contains(store));
   }
 
   private DeferredStores observeDeferred(

@@ -25,8 +25,13 @@ record StagingPolicy(int copyCount, int minCopyCount, boolean isBulk) {
     OVERDUE
   }
 
-  /** A store as observed at one moment. */
-  record StoreState(NodeInfo store, RequestState request, boolean isResponsive, boolean isStalled) {
+  /**
+   * A store as observed at one moment.
+   *
+   * @param isCold whether it gets the blob beside a substitute, because its process is new and slow
+   */
+  record StoreState(
+      NodeInfo store, RequestState request, boolean isResponsive, boolean isStalled, boolean isCold) {
     boolean isHealthy() {
       return isResponsive && !isStalled;
     }
@@ -68,6 +73,9 @@ record StagingPolicy(int copyCount, int minCopyCount, boolean isBulk) {
       candidates.removeIf(isUncovered);
     }
     pending.addAll(targets);
+    List<StoreState> substitutes = takeWarmSubstitutes(signedDomains, pending, candidates);
+    targets.addAll(substitutes);
+    pending.addAll(substitutes);
     if (!isBulk) {
       // A stalled store without a substitute still gets a small blob, which spares a repair.
       pending.forEach(store -> coveredDomains.add(store.getDomain()));
@@ -78,6 +86,18 @@ record StagingPolicy(int copyCount, int minCopyCount, boolean isBulk) {
         signedDomains.size() < minCopyCount
             ? !pending.isEmpty() || !targets.isEmpty() || deferred != DeferredStores.NONE
             : expectsFurtherReceipt(signedDomains, pending, deferred));
+  }
+
+  /** The first receipts end the write, so it waits for no cold store that has a substitute. */
+  private List<StoreState> takeWarmSubstitutes(
+      Set<String> signedDomains, List<StoreState> pending, List<StoreState> candidates) {
+    if (pending.stream().noneMatch(StoreState::isCold)) {
+      return List.of();
+    }
+    Predicate<StoreState> isWarm = store -> store.isHealthy() && !store.isCold();
+    Set<String> coveredDomains = new HashSet<>(signedDomains);
+    pending.stream().filter(isWarm).map(StoreState::getDomain).forEach(coveredDomains::add);
+    return takeStores(candidates, isWarm, coveredDomains);
   }
 
   private boolean expectsFurtherReceipt(

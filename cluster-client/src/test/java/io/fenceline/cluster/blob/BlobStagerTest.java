@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import io.fenceline.cluster.NodeContext;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStagerTest {
@@ -57,6 +59,27 @@ class BlobStagerTest {
     assertThat(stageBlob(transport).receipts())
         .extracting(Receipt::storeId)
         .containsExactly(STORES.get(0).nodeId(), STORES.get(1).nodeId(), STORES.get(3).nodeId());
+  }
+
+  @Test
+  void sendsToARestartedStoreWithoutWaitingForIt() {
+    var transport = new HeldReceipt(STORES.get(1), new ArrayList<>());
+
+    StagedBlob blob = stageBlob(transport, 3, store -> store.equals(STORES.get(1)) ? 2 : 600);
+
+    assertThat(transport.eventNames).containsExactly("sent", "substitute signed");
+    assertThat(blob.receipts())
+        .extracting(Receipt::storeId)
+        .containsExactly(STORES.get(0).nodeId(), STORES.get(2).nodeId(), STORES.get(3).nodeId());
+  }
+
+  @Test
+  void usesNoSubstituteInANewCluster() {
+    var transport = new SlowDisks(4, new DiskStall(0, 0), new DiskStall(0, 0));
+
+    stageBlob(transport, 3, store -> store.equals(STORES.get(1)) ? 2 : 20);
+
+    assertThat(transport.writtenStores).containsExactlyElementsOf(STORES.subList(0, 3));
   }
 
   @Test
@@ -102,6 +125,11 @@ class BlobStagerTest {
   }
 
   private static StagedBlob stageBlob(Transport transport, int copyCount) {
+    return stageBlob(transport, copyCount, _ -> 600);
+  }
+
+  private static StagedBlob stageBlob(
+      Transport transport, int copyCount, ToLongFunction<NodeInfo> getUptimeSeconds) {
     var stager =
         new BlobStager(
             transport,
@@ -112,7 +140,7 @@ class BlobStagerTest {
                 List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK, Urgency.SHORT));
     return stager
         .stageBlobs(
-            STORES.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of())).toList())
+            STORES.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of(NodeContext.UPTIME_METRIC, getUptimeSeconds.applyAsLong(store)))).toList())
         .getFirst();
   }
 
@@ -155,6 +183,38 @@ class BlobStagerTest {
     public <R> CompletableFuture<R> send(Address address, Request<R> request) {
       return CompletableFuture.completedFuture(
           (R) signReceipts(findStore(address), address.equals(store.address()) ? digest : DIGEST));
+    }
+
+    @Override
+    public boolean isResponsive(Address address) {
+      return true;
+    }
+  }
+
+  /** Opens no socket. {@code heldStore} is responsive, but signs only once its disk is probed. */
+  private record HeldReceipt(
+      NodeInfo heldStore, List<String> eventNames, CompletableFuture<?> probe)
+      implements Transport {
+    HeldReceipt(NodeInfo heldStore, List<String> eventNames) {
+      this(heldStore, eventNames, new CompletableFuture<>());
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> send(Address address, Request<R> request) {
+      NodeInfo store = findStore(address);
+      if (!(request instanceof StageBlobs)) {
+        probe.complete(null);
+        return CompletableFuture.completedFuture((R) new DiskStall(0, 0));
+      }
+      if (store.equals(heldStore)) {
+        eventNames.add("sent");
+        return probe.thenApply(_ -> (R) signReceipts(store));
+      }
+      if (store.equals(STORES.getLast())) {
+        eventNames.add("substitute signed");
+      }
+      return CompletableFuture.completedFuture((R) signReceipts(store));
     }
 
     @Override
