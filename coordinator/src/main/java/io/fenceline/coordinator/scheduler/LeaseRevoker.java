@@ -19,6 +19,10 @@ final class LeaseRevoker {
   private static final long OVER_BUDGET_DELAY_NANOS = 20 * Times.SECOND;
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
+  /** A worker that rebuilds many states has long pauses, and a move discards what it has built. */
+  private static final long REBUILD_SILENCE_NANOS =
+      FailureDetection.FACTOR * 1_500 * Times.MILLISECOND;
+
   /** While workers are still finding a new scheduler, the missing ones do not count as failed. */
   private static final long REGISTRATION_WAIT_NANOS = 600 * Times.MILLISECOND;
 
@@ -94,8 +98,7 @@ final class LeaseRevoker {
   }
 
   private boolean gainsFromQuickMove(Placement attempt, long nowNanos) {
-    return attempt.kind == TaskKind.STREAM
-        && attempt.run.spec.mode() == RunMode.LIVE
+    return attempt.isLiveStream()
         && attempt.worker.health.isFailed(nowNanos)
         && canMoveQuickly(attempt, nowNanos);
   }
@@ -105,16 +108,26 @@ final class LeaseRevoker {
    */
   private boolean canMoveQuickly(Placement stream, long nowNanos) {
     FlowDescriptor flow = stream.run.getSizedFlow();
+    if (flow.cost().hasSmallState()
+        && stream.isCatchingUp
+        && stream.worker.health.getDelayNanos(nowNanos) < REBUILD_SILENCE_NANOS) {
+      return false;
+    }
     return stream.run.hasReadyStandby(nowNanos)
         || (flow.cost().hasSmallState()
-            && stream.attemptIndex < MAX_BACKOFF_EXPONENT
+            && countRetries(stream) < MAX_BACKOFF_EXPONENT
             && workers.listWorkers().stream()
                 .anyMatch(other -> other.canRunStream(flow) && other.hasStreamOn(flow)));
   }
 
   /** The task itself can be the cause, such as of long garbage collections. */
   private static long extendForRetry(long timeoutNanos, Placement attempt) {
-    return timeoutNanos << Math.min(attempt.attemptIndex, MAX_BACKOFF_EXPONENT);
+    return timeoutNanos << Math.min(countRetries(attempt), MAX_BACKOFF_EXPONENT);
+  }
+
+  /** A live stream that has caught up keeps its attempt for days, but is no longer a retry. */
+  private static int countRetries(Placement attempt) {
+    return attempt.isLiveStream() && !attempt.isCatchingUp ? 0 : attempt.attemptIndex;
   }
 
   private boolean canHandOver(Placement stream, long nowNanos) {

@@ -43,6 +43,9 @@ final class Placement {
   /** The time from its last report without a wait for memory until its last report. */
   long memoryWaitNanos;
 
+  /** Whether it is a live stream that has not yet reached a window that is not due. */
+  boolean isCatchingUp;
+
   boolean isRevoking;
   boolean isReleasing;
   int hedgeCount;
@@ -97,6 +100,10 @@ final class Placement {
 
   long getMemoryBytes() {
     return (usesSlot() ? run.spec.flow() : run.getSizedFlow()).cost().memoryBytes();
+  }
+
+  boolean isLiveStream() {
+    return kind == TaskKind.STREAM && run.spec.mode() == RunMode.LIVE;
   }
 
   boolean usesSlot() {

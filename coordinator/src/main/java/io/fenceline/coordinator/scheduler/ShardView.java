@@ -287,6 +287,7 @@ final class ShardView {
     }
     var placement = new Placement(run, worker, task, nowNanos);
     placement.isAdopted = reservation == null;
+    placement.isCatchingUp = placement.isLiveStream() && !placement.isAdopted;
     attemptsByTaskId.put(task.taskId(), placement.attach());
     onDirective.accept(worker);
   }

@@ -35,8 +35,7 @@ final class StandbyPlanner {
     Map<RunId, Placement> uncoveredStreams = new LinkedHashMap<>();
     workers.listWorkers().stream()
         .flatMap(worker -> worker.listAttempts().stream())
-        .filter(
-            attempt -> attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE)
+        .filter(Placement::isLiveStream)
         .forEach(attempt -> uncoveredStreams.put(attempt.run.spec.runId(), attempt));
     for (WorkerState worker : workers.listWorkers()) {
       worker.shedStandbys();

@@ -108,8 +108,8 @@ final class StreamBalancer {
   }
 
   private static boolean isMovable(Placement stream) {
-    return stream.kind == TaskKind.STREAM
-        && stream.run.spec.mode() == RunMode.LIVE
+    return stream.isLiveStream()
+        && !stream.isCatchingUp
         && stream.run.getSizedFlow().cost().hasSmallState()
         && !stream.isRevoking;
   }

@@ -134,10 +134,16 @@ final class WorkerState {
       memory.setCapacity(capacity, report.liveMemory());
     }
     firstMemoryWaiterClass = null;
+    // A report lists a live stream from its delivery until it has caught up.
+    attempts.forEach(
+        (lease, attempt) ->
+            attempt.isCatchingUp =
+                attempt.isCatchingUp && directives.undeliveredAttempts.containsKey(lease));
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {
         placement.recordProgress(progress, nowNanos);
+        placement.isCatchingUp = placement.isLiveStream();
         if (progress.isWaitingForMemory() && !hasMemoryWaiter(placement.slotClass)) {
           firstMemoryWaiterClass = placement.slotClass;
         }

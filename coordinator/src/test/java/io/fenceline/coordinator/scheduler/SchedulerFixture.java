@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import io.fenceline.protocol.gate.TaskKind;
 import java.util.function.Function;
 
 /**
@@ -60,6 +61,7 @@ final class SchedulerFixture {
     boolean reportsReadyStandbys = true;
     boolean isPolling = true;
     boolean isDraining;
+    boolean isCatchingUp;
     boolean isWaitingForMemory;
     Boolean isSpare;
     boolean wasActive;
@@ -241,8 +243,12 @@ final class SchedulerFixture {
   private void reportProgress(Worker worker) {
     List<AttemptProgress> progress = new ArrayList<>();
     for (Lease lease : List.copyOf(worker.assignments.keySet())) {
+      boolean isStream = worker.assignments.get(lease).kind() == TaskKind.STREAM;
       if (!renewLease(lease)) {
         worker.assignments.remove(lease);
+      }
+      if (isStream && !worker.isCatchingUp) {
+        continue;
       }
       progress.add(
           new AttemptProgress(

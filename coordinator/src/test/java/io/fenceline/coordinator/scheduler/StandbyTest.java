@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 
 class StandbyTest {
@@ -51,10 +53,7 @@ class StandbyTest {
   void movesAfterShortPausesDoNotFailAStream() {
     for (int count = 0; count < 15; count++) {
       SchedulerFixture.Worker current =
-          cluster.workers.stream()
-              .filter(each -> !each.assignments.isEmpty())
-              .findAny()
-              .orElseThrow();
+findHolder();
       current.isPaused = true;
       cluster.advanceMillis(2_000);
       current.isPaused = false;
@@ -121,6 +120,44 @@ class StandbyTest {
     cluster.advanceMillis(600);
 
     assertThat(cluster.countRevocations()).isEqualTo(streamCount);
+  }
+
+  @Test
+  void smallStreamThatIsCatchingUpMovesOnlyAfterALongerSilence() {
+    cluster.shards.getFirst().call(new StopStream(runId, "alice"));
+    cluster.workers.forEach(worker -> worker.isCatchingUp = true);
+    cluster.submitRun(
+        "alice", RunMode.LIVE, WindowRange.startingAt(0), "quotes", new CostEstimate(0, 1, 1));
+    cluster.advanceMillis(40_000);
+
+    findHolder().isPaused = true;
+    cluster.advanceMillis(1_200);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(600);
+
+    assertThat(cluster.countRevocations()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void retryWaitsLongerForASilentWorkerOnlyUntilItHasCaughtUp(
+      boolean isCatchingUp, int expectedCount) {
+    cluster.workers.forEach(worker -> worker.isCatchingUp = isCatchingUp);
+    cluster.killWorker(holder);
+    cluster.workers.forEach(worker -> worker.reportsReadyStandbys = false);
+    cluster.advanceMillis(5_000);
+
+    standby.isPaused = true;
+    cluster.advanceMillis(2_500);
+
+    assertThat(cluster.countRevocations()).isEqualTo(expectedCount);
+  }
+
+  private SchedulerFixture.Worker findHolder() {
+    return cluster.workers.stream()
+        .filter(each -> !each.assignments.isEmpty())
+        .findAny()
+        .orElseThrow();
   }
 
   @Test

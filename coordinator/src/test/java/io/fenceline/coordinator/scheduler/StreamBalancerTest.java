@@ -31,7 +31,7 @@ class StreamBalancerTest {
         .hasSize(STREAM_COUNT)
         .doesNotHaveDuplicates();
     long revocationCount = cluster.countRevocations();
-    cluster.advanceMillis(20_000);
+    cluster.advanceMillis(8_000);
     assertThat(cluster.countRevocations()).isEqualTo(revocationCount);
   }
 

@@ -94,6 +94,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /**
    * Shows that a worker is alive, and lists its attempts and the standbys that have caught up.
    *
+   * @param attempts those with a slot, and the live streams that have not caught up
    * @param liveMemory null before feature level 0.7.0
    */
   record ReportProgress(

@@ -30,6 +30,7 @@ final class AttemptLease {
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> end = new CompletableFuture<>();
   private final LongAdder workUnitCount = new LongAdder();
+  private final CompletableFuture<@Nullable Void> catchUp = new CompletableFuture<>();
   private volatile LongSupplier runQueueReader = () -> 0;
   private volatile CompletableFuture<?> memoryGrant = CompletableFuture.completedFuture(true);
 
@@ -70,6 +71,15 @@ final class AttemptLease {
 
   void onEnded(Runnable callback) {
     end.thenRun(callback);
+  }
+
+  /** Runs {@code callback} once its live stream has no window due, or the attempt has ended. */
+  void onCaughtUp(Runnable callback) {
+    catchUp.runAfterEither(end, callback);
+  }
+
+  void markCaughtUp() {
+    catchUp.complete(null);
   }
 
   void markRevoked() {

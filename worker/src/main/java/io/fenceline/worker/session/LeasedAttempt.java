@@ -76,7 +76,11 @@ final class LeasedAttempt implements TaskAttempt {
   public void reportCaughtUp(long nextAsOfTime) {
     boolean hasDueWindow =
         assignment.run().mode() == RunMode.LIVE && nextAsOfTime <= timeSource.getWallNanos();
-    if (!hasDueWindow && isRecovering.getAndSet(false)) {
+    if (hasDueWindow) {
+      return;
+    }
+    lease.markCaughtUp();
+    if (isRecovering.getAndSet(false)) {
       confirmCaughtUp(/* isInputLate= */ false);
     }
   }

@@ -34,6 +34,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import io.fenceline.protocol.gate.RunMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,8 @@ public final class WorkerSession implements AutoCloseable {
 
   /** The scheduler reads no stream's progress. */
   private final Set<AttemptLease> slotAttempts = ConcurrentHashMap.newKeySet();
+
+  private final Set<Lease> catchingUpLeases = ConcurrentHashMap.newKeySet();
 
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
   private final Semaphore workSignal = new Semaphore(0);
@@ -225,6 +229,9 @@ public final class WorkerSession implements AutoCloseable {
     if (assignment.kind() != TaskKind.STREAM) {
       slotAttempts.add(attemptLease);
       attemptLease.onEnded(() -> slotAttempts.remove(attemptLease));
+    } else if (assignment.run().mode() == RunMode.LIVE) {
+      catchingUpLeases.add(lease);
+      attemptLease.onCaughtUp(() -> catchingUpLeases.remove(lease));
     }
     try {
       if (assignment.kind() == TaskKind.ROLL_UP) {
@@ -261,7 +268,7 @@ public final class WorkerSession implements AutoCloseable {
     while (!isClosed) {
       workSignal.drainPermits();
       List<AttemptProgress> progress =
-          slotAttempts.stream().map(AttemptLease::getProgress).toList();
+          Stream.concat(slotAttempts.stream().map(AttemptLease::getProgress), catchingUpLeases.stream().map(lease -> new AttemptProgress(lease, 0, 0, false))).toList();
       if (!attempts.isEmpty() || !standbys.listRunIds().isEmpty()) {
         var report =
             new ReportProgress(
