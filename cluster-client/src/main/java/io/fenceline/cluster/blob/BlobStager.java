@@ -1,5 +1,6 @@
 package io.fenceline.cluster.blob;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.StagingPolicy.Decision;
 import io.fenceline.cluster.blob.StagingPolicy.DeferredStores;
 import io.fenceline.cluster.blob.StagingPolicy.RequestState;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import io.fenceline.cluster.NodeContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,7 +190,12 @@ final class BlobStager {
 
   private StoreState observeStore(
       HedgedCall<StagingReply> call, NodeInfo store, RequestState state) {
-    return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store), coldStores.contains(store));
+    return new StoreState(
+        store,
+        state,
+        call.isResponsive(store),
+        stallDetector.isStalled(store),
+        coldStores.contains(store));
   }
 
   private DeferredStores observeDeferred(

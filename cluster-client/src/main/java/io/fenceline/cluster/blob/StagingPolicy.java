@@ -31,7 +31,11 @@ record StagingPolicy(int copyCount, int minCopyCount, boolean isBulk) {
    * @param isCold whether it gets the blob beside a substitute, because its process is new and slow
    */
   record StoreState(
-      NodeInfo store, RequestState request, boolean isResponsive, boolean isStalled, boolean isCold) {
+      NodeInfo store,
+      RequestState request,
+      boolean isResponsive,
+      boolean isStalled,
+      boolean isCold) {
     boolean isHealthy() {
       return isResponsive && !isStalled;
     }

@@ -3,6 +3,7 @@ package io.fenceline.cluster.blob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
@@ -30,12 +31,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.fenceline.cluster.NodeContext;
-import java.util.function.ToLongFunction;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStagerTest {
@@ -140,7 +140,15 @@ class BlobStagerTest {
                 List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK, Urgency.SHORT));
     return stager
         .stageBlobs(
-            STORES.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of(NodeContext.UPTIME_METRIC, getUptimeSeconds.applyAsLong(store)))).toList())
+            STORES.stream()
+                .map(store ->
+                    new NodeStatus(
+                        store,
+                        true,
+                        false,
+                        0,
+                        Map.of(NodeContext.UPTIME_METRIC, getUptimeSeconds.applyAsLong(store))))
+                .toList())
         .getFirst();
   }
 

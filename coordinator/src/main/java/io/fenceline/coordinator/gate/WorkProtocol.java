@@ -72,8 +72,8 @@ public final class WorkProtocol {
     public static final String DRAIN_REASON = "the worker is draining";
 
     /**
-     * Ends the reason of a move that only saves time, such as after a silence that a healthy
-     * worker can have. The log stores this text.
+     * Ends the reason of a move that only saves time, such as after a silence that a healthy worker
+     * can have. The log stores this text.
      */
     public static final String SHORT_SILENCE_SUFFIX = ", and another worker was ready";
   }

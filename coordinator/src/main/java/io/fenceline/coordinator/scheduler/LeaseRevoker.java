@@ -3,7 +3,6 @@ package io.fenceline.coordinator.scheduler;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.FlowDescriptor;
-import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.transport.FailureDetection;
 import java.util.function.BiConsumer;

@@ -1,6 +1,8 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.RunGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,8 +11,6 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.fenceline.protocol.gate.RunGroup;
-import io.fenceline.core.schedule.WindowRange;
 import java.util.stream.DoubleStream;
 
 /**
@@ -53,8 +53,8 @@ final class QueueForecast {
   }
 
   /**
-   * Returns the time that the runs of {@code owner} need. The largest sweep or burst is left out, because
-   * one sweep or large run does not delay its owner's next run.
+   * Returns the time that the runs of {@code owner} need. The largest sweep or burst is left out,
+   * because one sweep or large run does not delay its owner's next run.
    */
   long estimateQueueSeconds(RunOwner owner) {
     return estimateSeconds(furtherNanosByOwner.getOrDefault(owner, 0.0));

@@ -72,8 +72,7 @@ public final class Scheduler {
             .map(
                 groupId -> new ShardView(groupId, queue, workers, grantLatency, this::notifyWorker))
             .toList();
-    revoker =
-        new LeaseRevoker(workers, repeatBudget, this::revokeLease);
+    revoker = new LeaseRevoker(workers, repeatBudget, this::revokeLease);
   }
 
   public WatchWork createWatch(GroupId groupId) {

@@ -2,12 +2,10 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.RunId;
-import io.fenceline.protocol.gate.RunMode;
-import io.fenceline.protocol.gate.TaskKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Keeps a standby for each live stream on a second worker, where there is spare capacity. */

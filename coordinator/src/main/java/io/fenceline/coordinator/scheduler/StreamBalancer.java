@@ -3,8 +3,6 @@ package io.fenceline.coordinator.scheduler;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.RunId;
-import io.fenceline.protocol.gate.RunMode;
-import io.fenceline.protocol.gate.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -98,7 +96,8 @@ final class StreamBalancer {
     List<Placement> streams =
         source.listAttempts().stream()
             .filter(StreamBalancer::isMovable)
-            .sorted(Comparator.comparingInt(stream -> getRunId(stream).getGroupId().getShardIndex()))
+            .sorted(
+                Comparator.comparingInt(stream -> getRunId(stream).getGroupId().getShardIndex()))
             .toList();
     for (Placement stream : streams) {
       if (moves.size() < moveCount && moveStandby(stream, target, nowNanos)) {

@@ -135,10 +135,9 @@ final class WorkerState {
     }
     firstMemoryWaiterClass = null;
     // A report lists a live stream from its delivery until it has caught up.
-    attempts.forEach(
-        (lease, attempt) ->
-            attempt.isCatchingUp =
-                attempt.isCatchingUp && directives.undeliveredAttempts.containsKey(lease));
+    attempts.forEach((lease, attempt) ->
+        attempt.isCatchingUp =
+            attempt.isCatchingUp && directives.undeliveredAttempts.containsKey(lease));
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {

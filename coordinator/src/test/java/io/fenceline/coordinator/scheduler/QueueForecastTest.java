@@ -2,15 +2,15 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import io.fenceline.core.Times;
-import io.fenceline.protocol.gate.CostEstimate;
-import io.fenceline.protocol.gate.RunMode;
-import io.fenceline.core.schedule.WindowRange;
 import org.junit.jupiter.api.Test;
 
 /** Each window costs a millisecond, and the cluster has two cores. */

@@ -26,6 +26,7 @@ import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.protocol.gate.SchedulerRequest.Directives;
 import io.fenceline.protocol.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.protocol.gate.SchedulerRequest.ReportProgress;
+import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
@@ -37,7 +38,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.fenceline.protocol.gate.TaskKind;
 import java.util.function.Function;
 
 /**

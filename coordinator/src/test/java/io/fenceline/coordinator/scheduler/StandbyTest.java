@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 
 class StandbyTest {
   private final SchedulerFixture cluster = new SchedulerFixture();
@@ -52,8 +52,7 @@ class StandbyTest {
   @Test
   void movesAfterShortPausesDoNotFailAStream() {
     for (int count = 0; count < 15; count++) {
-      SchedulerFixture.Worker current =
-findHolder();
+      SchedulerFixture.Worker current = findHolder();
       current.isPaused = true;
       cluster.advanceMillis(2_000);
       current.isPaused = false;

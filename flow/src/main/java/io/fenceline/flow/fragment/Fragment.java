@@ -113,8 +113,9 @@ public record Fragment(
   }
 
   /**
-   * Estimates its share of the CPU nanoseconds that the shared columns with one bucket spend on each
-   * of its windows. {@code getReaderCount} has the number of flows that read a node, by its hash.
+   * Estimates its share of the CPU nanoseconds that the shared columns with one bucket spend on
+   * each of its windows. {@code getReaderCount} has the number of flows that read a node, by its
+   * hash.
    */
   public long estimateSharedWindowCost(ToIntFunction<ContentHash> getReaderCount) {
     Map<ContentHash, Long> nanosByColumnId = new HashMap<>();

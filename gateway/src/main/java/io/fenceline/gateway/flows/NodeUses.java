@@ -2,13 +2,13 @@ package io.fenceline.gateway.flows;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ContentHash;
+import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.SharingPolicy;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.time.Duration;
 import java.util.List;
-import io.fenceline.core.ContentHash;
-import io.fenceline.flow.fragment.Fragment;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -50,8 +50,8 @@ public final class NodeUses {
   }
 
   /**
-   * Estimates the CPU time of a window of the shared columns of {@code fragment}, each divided among
-   * the flows that have it. No gateway knows whether workers have a column's blocks.
+   * Estimates the CPU time of a window of the shared columns of {@code fragment}, each divided
+   * among the flows that have it. No gateway knows whether workers have a column's blocks.
    */
   long estimateSharedWindowNanos(Fragment fragment) {
     return fragment.estimateSharedWindowCost(hash -> {

@@ -25,6 +25,7 @@ import io.fenceline.gateway.flows.SweepGroup;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.cluster.FeatureLevel;
+import io.fenceline.protocol.gate.RunGroup;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -48,7 +49,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import io.fenceline.protocol.gate.RunGroup;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
@@ -327,7 +327,8 @@ final class RunPlanner {
     }
     PlannedFlow planned =
         group == null
-            ? flow.planRun(mode, request.recompute(), sharedNodeIds).addSharedCost(binder.getNodeUses())
+            ? flow.planRun(mode, request.recompute(), sharedNodeIds)
+                .addSharedCost(binder.getNodeUses())
             : group.planRun(flow);
     return new RunSpec(
         runId,

@@ -24,6 +24,7 @@ import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,10 +32,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import java.util.Map;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Timeout;
 
 /** Without a worker, no run finishes. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -91,11 +91,13 @@ class AdmissionIT {
     var client = new FencelineClient(addUser("frank", "--max-queue-seconds=1"), Duration.ZERO);
     String flow =
         "input prices\nbar 1s\nparam n = 3\nparam k = 1\n"
-            + "output x = ts_median(last(prices.price) + k, n)";
+            + "output x = cs_sum(ts_median(last(prices.price) + k, n))";
     List<Run> runs =
         client.submitSweep(
             RunRequest.builder(flow).build(),
-            Map.of("n", List.of(2.0, 2_000.0), "k", List.of(1.0, 2.0, 3.0)));
+            Map.of("n", List.of(3.0, 250.0), "k", List.of(1.0, 2.0, 3.0)));
+    assertThat(estimateWorkNanos(runs.getLast()))
+        .isGreaterThan(4 * estimateWorkNanos(runs.getFirst()));
     // The scheduler's forecast that has a later run also has the whole sweep.
     await()
         .atMost(Duration.ofMinutes(1))
@@ -106,21 +108,25 @@ class AdmissionIT {
     await()
         .pollInterval(Duration.ofMillis(600))
         .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              submitRun(otherClient);
-              return clients.gate().getClusterLoad().queueSecondsByOwner().containsKey("grace");
-            });
+        .until(() -> {
+          submitRun(otherClient);
+          return clients.gate().getClusterLoad().queueSecondsByOwner().containsKey("grace");
+        });
 
     assertThat(submitRun(client)).isIn(listRunIds("frank"));
   }
 
   /** The first sweep's runs share a column, and the second's are evaluated jointly. */
   @ParameterizedTest
-  @ValueSource(strings = {"ts_median(p, 50) * k", "cs_sum(ts_median(p, 60)) * k"})
+  @ValueSource(strings = {"(%s) * k", "cs_sum(%s + 1) * k"})
   void estimatedWorkOfASweepIncludesWhatItsRunsShare(String output) {
+    String signal =
+        IntStream.range(0, 16)
+            .mapToObj(index -> "ts_median(p + %d, %d)".formatted(index, 50 + output.length()))
+            .collect(Collectors.joining(" + "));
     String flow =
-        "input prices\nbar 1m\nparam k = 1\nlet p = last(prices.price)\noutput x = " + output;
+        "input prices\nbar 1m\nparam k = 1\nlet p = last(prices.price)\noutput x = "
+            + output.formatted(signal);
     FencelineClient client = cluster.getClient();
     Run isolated = client.submitRun(RunRequest.builder(flow).setRecompute(true).build());
 

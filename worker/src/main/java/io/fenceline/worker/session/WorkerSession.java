@@ -10,6 +10,7 @@ import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.GateQuery.GetRun;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.SchedulerRequest;
 import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
@@ -35,7 +36,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import io.fenceline.protocol.gate.RunMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,7 +268,10 @@ public final class WorkerSession implements AutoCloseable {
     while (!isClosed) {
       workSignal.drainPermits();
       List<AttemptProgress> progress =
-          Stream.concat(slotAttempts.stream().map(AttemptLease::getProgress), catchingUpLeases.stream().map(lease -> new AttemptProgress(lease, 0, 0, false))).toList();
+          Stream.concat(
+                  slotAttempts.stream().map(AttemptLease::getProgress),
+                  catchingUpLeases.stream().map(lease -> new AttemptProgress(lease, 0, 0, false)))
+              .toList();
       if (!attempts.isEmpty() || !standbys.listRunIds().isEmpty()) {
         var report =
             new ReportProgress(
