@@ -65,10 +65,24 @@ A third tester passed the check with a [converted profit](bugs/bug-converted-pro
 
 The cost is that `lag(first_release(lag(x, 21) * quality), 1) * ret` needs a `restated` again, since `quality` can be a return. No verdict changed for the desk, the examples, the guides and the factor libraries.
 
+## Indirect profits and screens
+
+[Five indirect forms](bugs/bug-lag-check-misses-indirect-profits.md) passed, while [screens](bugs/bug-lag-check-refuses-screened-momentum.md) were refused. `if(is_up, held, 0)` and `if(is_listed, momentum, null)` differ only in names, so no rule about the selector gets both right.
+
+| option | decision |
+|---|---|
+| List the names of flags and fundamentals | Rejected. The list has no end, and an omission or a false entry is a wrong answer |
+| Tell `null` from `0` in the other branch | Rejected. `cs_sum` gives both the same result |
+| Exempt lags of many bars | Rejected. The desk's revisions arrive up to 5 days late |
+| No names at all: every numeric column can be a return | Rejected. The desk's `in_universe` selects a lag by `is_listed` |
+| Ask what the lag reads | Chosen |
+
+A revision earns a return only if the market reacts to it, and the market has always known the right price and volume. So a lag of only those may meet any screen that has no evident return. Any other lag may meet no unlisted column. That removes two guesses: that a column which is itself a condition is a label, and that a capitalization is a price in every screen. It needs no new list. A product of a lagged price with a return stays refused.
+
+Cancellation has too many spellings for patterns. `BarProbes` evaluates the arithmetic on pseudorandom numbers instead. A value that changes with the earlier bars and not with the current one is a lag, and a factor that is not 0 at constant prices is a gross return. My first version also asked that of the lagged factor, and so refused a backtest of the earnings yield.
+
+No verdict changed for 42 flow files of the examples, the benchmarks and the factor libraries, or for the desk's generated flows.
+
 ## What is left
 
-[The open entry](bugs/bug-lag-check-misses-indirect-profits.md) measures these gaps.
-
-A return can also select a lag through a null, as in `lag(w, 1) + if(ret > 0, 0, null)`, which counts as a sum. `last(p.ret) / lag(last(p.ret), 1)` counts as a series' own ratio.
-
-An earlier bar can also be reached without `lag`, as in `x - diff(x, 1)` or `ts_sum(x, 2) - x`. Such values read the current bar, and the check does not follow them.
+[The open entry](bugs/bug-lag-check-misses-disguised-signals.md) has the remaining gaps.

@@ -1,11 +1,8 @@
-# The look-ahead check refuses momentum among large or liquid stocks
+# The look-ahead check refused momentum among large or liquid stocks
 
-Open. Its script is `known-bugs/lag-check-refuses-size-and-turnover-screens`. A tester, a model, found it in a fix that stays, because the wrong answer that it removed was worse. No repair has been tried.
-
-- **Kind:** broken promise (false refusal). A regression against 7ca87504 and 0.6.0, which both pass the script.
-- **Promise:** docs/language.md lists as safe a lag that a universe selects, and one that a later quantity divides. Its new sentence on `market_cap` and `turnover` withdraws that; the journal does not list this cost.
-- **Trigger:** `cs_mean(if(market_cap > cs_median(market_cap), momentum, null))`, the same with `cs_quantile`, `turnover > ts_mean(turnover, 5)`, or `momentum / ts_mean(turnover, 5)`.
-- **Expected:** accepted, as the equivalent `cs_rank(market_cap) > 0.5` and `cs_top(market_cap, n)` are.
-- **Happened:** `COMPILE_ERROR`, "'lag' can look ahead". The error asks for marks on the lags.
-- **Cause:** 76e10b17 makes these columns `ValueKind.PRICE`. `combineOperands` gives `RETURN` for any two prices, even a value and its own cross-sectional median. A `turnover` is often volume / shares and has no price.
-- **Repeated:** 2 of 2 (the script and a probe). The control passes.
+- **Found by:** a tester (a model), as a regression against 0.6.0.
+- **Symptom:** `cs_mean(if(market_cap > cs_median(market_cap), momentum, null))` was refused, and so were `turnover > ts_mean(turnover, 5)` and `momentum / ts_mean(turnover, 5)`.
+- **Cause:** [An earlier fix](bug-lag-check-misses-later-market-cap.md) made these columns prices, and any two prices give a return.
+- **Fix:** They are prices only for the lag of a signal. For [a lag of prices and quantities](../look-ahead-check.md#indirect-profits-and-screens) they are quantities.
+- **Test:** `GeneratedBacktestTest.featureWithoutLookAheadIsAccepted`.
+- **Cost:** A profit that is computed from capitalizations passes if its position reads only prices and quantities.

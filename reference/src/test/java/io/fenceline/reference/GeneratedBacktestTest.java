@@ -57,6 +57,8 @@ class GeneratedBacktestTest {
       List.of(
           "let lagged = lag(signal, 1)",
           "let lagged = first_release(lag(signal, 1))",
+          "let lagged = signal - diff(signal, 1)",
+          "let lagged = 2 * ts_mean(signal, 2) - signal",
           "let lagged = lag(first_release(signal), 1)",
           "state lagged = lag(first_release(signal), 1) / close",
           "let lagged = first_release(if(close > 1, lag(signal, 1), null))",
@@ -82,6 +84,9 @@ class GeneratedBacktestTest {
           "abs(sign(held) - sign(ret))",
           "pow(held + ret, 2)",
           "least(sign(held), sign(ret))",
+          "held + if(ret > 0, 0, null)",
+          "coalesce(if(ret > 0, null, 0), held) + 0 * close",
+          "if(is_null(if(ret > 0, null, 0)), held, null)",
           "clip(ret, -abs(held), held > 0)");
   private static final List<String> REDUCTIONS =
       List.of(
@@ -105,7 +110,15 @@ class GeneratedBacktestTest {
           "if(cap > ts_mean(cap, 2), held, 0)",
           "held / (last(prices.dollar_volume) / last(prices.shares))");
   private static final List<String> CONVERSIONS =
-      List.of("* last(prices.fx)", "/ last(prices.fx)", "* close", "/ close", "* cap");
+      List.of(
+          "* last(prices.fx)",
+          "/ last(prices.fx)",
+          "* close",
+          "/ close",
+          "* cap",
+          "* (1 + ret)",
+          "/ exp(ret)",
+          "* (close / lag(close, 1))");
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -175,12 +188,42 @@ class GeneratedBacktestTest {
       strings = {
         "cs_mean(if(cap > 1e9 and cs_top(cap, 9), lag(close, 1), null))",
         "cs_mean(cap / lag(cap, 1))",
+        "cs_mean(if(last(prices.surprise) > 0, lag(close, 5) / lag(close, 20) - 1, null))",
+        "cs_mean(if(last(prices.surprise) / close > 0.1, lag(cs_rank(close), 5), null))",
+        "cs_mean(if(cap > cs_median(cap), lag(close, 5) / lag(close, 20) - 1, null))",
+        "cs_mean(if(cap > ts_mean(cap, 5), lag(close, 5) / lag(close, 20) - 1, null))",
+        "cs_mean((lag(close, 5) / lag(close, 20) - 1) / ts_mean(cap, 5))",
+        "cs_mean(last(prices.surprise) / lag(last(prices.surprise), 4) > 1)",
+        "cs_mean((close - diff(close, 1) / 2) * last(prices.ret))",
+        "cs_mean(close / (close - diff(close, 1)))",
+        "cs_sum((0 * close + 1) * last(prices.ret))",
         "cs_mean(lag(close, 1), by = cs_top(last(prices.shares) * close, 2))",
         "ts_mean(last(prices.volume) / lag(last(prices.shares), 1), 5)",
         "cs_sum(lag(first_release(lag(last(estimates.surprise), 5) / cap), 1) * last(prices.ret))"
       })
   void featureWithoutLookAheadIsAccepted(String expression) {
     assertThat(isRefused("output x = " + expression, createCatalog())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cs_sum(if(last(prices.surprise), lag(%s(signal), 1), 0))",
+        "cs_mean(lag(%s(signal), 1), by = cs_top(if(last(prices.fx), close, null), 9))",
+        "cs_sum(lag(%s(signal), 1) + last(0, where = prices.ret > 0))",
+        "cs_sum(lag(%s(signal), 1) + 0 * sqrt(last(prices.ret)))",
+        "cs_sum(sign(signal / lag(%s(signal), 1)))",
+        "cs_sum(signal / lag(%s(signal), 1) > 0)",
+        "cs_sum(last(prices.ret) / lag(%s(last(prices.ret)), 1))",
+        "cs_sum(diff(close, 1) / lag(%s(diff(close, 1)), 1))",
+        "cs_sum((ts_sum(%1$s(signal), 2) - %1$s(signal)) * last(prices.ret))",
+        "cs_sum(signal / (signal / lag(%s(signal), 1)) * last(prices.ret))"
+      })
+  void indirectProfitNeedsFirstRelease(String expression) {
+    String body = "let signal = last(estimates.surprise);output x = " + expression;
+
+    assertThat(isRefused(body.formatted(""), createCatalog())).isTrue();
+    assertThat(isRefused(body.formatted("first_release"), createCatalog())).isFalse();
   }
 
   @Test

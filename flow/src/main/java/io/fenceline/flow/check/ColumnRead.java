@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
 import java.util.Locale;
@@ -10,8 +11,10 @@ import java.util.stream.Stream;
  * A column as {@link LagAnalysis} identifies it. Only its name tells a price from a return or a
  * signal, so the names of prices and quantities are listed, and any other column can be either. All
  * prices of an input are equal, and so are all its quantities.
+ *
+ * @param isUnlisted whether it is a number, but no price, quantity or count of shares
  */
-record ColumnRead(String input, String name) {
+record ColumnRead(String input, String name, boolean isUnlisted) {
   private static final String PRICE = "price";
   private static final String QUANTITY = "quantity";
   private static final String SHARE_COUNT = "shares";
@@ -30,15 +33,21 @@ record ColumnRead(String input, String name) {
   private static final Pattern RETURN_NAME =
       Pattern.compile("(log|total|excess|daily)?(ret|retx|return|returns)");
 
-  static ColumnRead of(String input, String columnName) {
-    String letters = normalizeName(columnName);
+  private ColumnRead(String input, String name) {
+    this(input, name, false);
+  }
+
+  static ColumnRead of(String input, RecordExpression.Column column) {
+    String letters = normalizeName(column.name());
     if (SHARE_COUNT_NAME.matcher(letters).matches()) {
       return new ColumnRead(input, SHARE_COUNT);
     }
     if (PRICE_NAME.matcher(letters).matches()) {
       return new ColumnRead(input, PRICE);
     }
-    return new ColumnRead(input, QUANTITY_NAME.matcher(letters).matches() ? QUANTITY : columnName);
+    return QUANTITY_NAME.matcher(letters).matches()
+        ? new ColumnRead(input, QUANTITY)
+        : new ColumnRead(input, column.name(), column.type() == ValueType.NUMBER);
   }
 
   /** Tells whether the quantity {@code columnName} is a count times a price. */
@@ -56,7 +65,7 @@ record ColumnRead(String input, String name) {
 
   static Stream<ColumnRead> streamColumns(Input input, RecordExpression expression) {
     return switch (expression) {
-      case RecordExpression.Column column -> Stream.of(of(input.name(), column.name()));
+      case RecordExpression.Column column -> Stream.of(of(input.name(), column));
       case RecordExpression.Elementwise call ->
           call.arguments().stream().flatMap(argument -> streamColumns(input, argument));
       case RecordExpression.Previous join -> streamColumns(input, join.value());

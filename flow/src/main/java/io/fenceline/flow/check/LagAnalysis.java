@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -89,7 +90,10 @@ final class LagAnalysis {
           "if",
           "coalesce");
 
+  private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
+
   private final long delay;
+  private final BarProbes probes = new BarProbes();
   private final Map<Object, Integer> seriesIndexes = new HashMap<>();
 
   /** {@code delay} is that of the flow. */
@@ -103,6 +107,8 @@ final class LagAnalysis {
     List<LagDependence> operands =
         call.getOperands().stream()
             .map(LagAnalysis::getDependence)
+            .map(each -> takesSign(name, call) ? LagPairing.applySign(each) : each)
+            .map(each -> each.uses().containsKey(Use.OWN_RATIO) ? each.removeUses(Use.OWN_RATIO) : each)
             .map(each -> LINEAR_OPERATORS.contains(name) ? each : LagPairing.applyNonlinear(each))
             .map(each -> SCORING_OPERATORS.contains(name) ? each.removeUses(Use.values()) : each)
             .toList();
@@ -117,8 +123,49 @@ final class LagAnalysis {
           case SPECIAL -> deriveSpecial(call, LagDependence.mergeAll(operands), term);
         };
     Series series = result.series();
-    return result.withSeries(
-        series.withIndex(findSeriesIndex(call, result, term)).withKind(deriveKind(call, series)));
+    result =
+        result.withSeries(
+            series
+                .withIndex(findSeriesIndex(call, result, term))
+                .withKinds(
+                    deriveKind(call, series, Series::kind),
+                    deriveKind(call, series, Series::listedKind)));
+    if (compoundsValue(name, call)) {
+      result = result.addUses(LagDependence.mergeAll(operands));
+    }
+    return probes.deriveFromCall(call, term, result.series()).isLagged()
+            && BarAge.ZERO.equals(series.minAge())
+        ? deriveImplicitLag(call, result)
+        : result;
+  }
+
+  private static boolean takesSign(String name, BoundCall call) {
+    return name.equals("sign")
+        || (COMPARISONS.contains(name)
+            && call.getOperands().stream()
+                .anyMatch(each -> new RecordExpression.Constant(0).equals(each.findConstant())));
+  }
+
+  /** A profit stays one if a gross return multiplies or divides it, so that ends no use. */
+  private boolean compoundsValue(String name, BoundCall call) {
+    List<Argument> operands = call.getOperands();
+    return (name.equals("*") || name.equals("/"))
+        && (isLaterGrossReturn(operands.getFirst(), operands.getLast())
+            || isLaterGrossReturn(operands.getLast(), operands.getFirst()));
+  }
+
+  private boolean isLaterGrossReturn(Argument factor, Argument other) {
+    BarAge age = getDependence(factor).series().minAge();
+    BarAge otherAge = getDependence(other).series().minAge();
+    return age != null
+        && otherAge != null
+        && otherAge.canExceed(age)
+        && probes.getProbe(factor).isGrossReturn();
+  }
+
+  /** The current bar has cancelled in {@code value}, as in {@code x - diff(x, 1)}. */
+  private static LagDependence deriveImplicitLag(BoundCall call, LagDependence value) {
+    return addLag(new Call("lag", call.getPosition()), value, new BarAge(0, 1));
   }
 
   static LagDependence derivePrior() {
@@ -214,7 +261,10 @@ final class LagAnalysis {
           case "<", "<=", ">", ">=", "==", "!=", "least", "greatest", "clip" ->
               operands.stream().reduce(LagPairing::pairCompared).orElseThrow();
           case "if" -> LagPairing.pairBranches(first, operands.get(1), last);
-          case "coalesce" -> LagDependence.mergeAll(operands);
+          case "coalesce" ->
+              operands.stream()
+                  .reduce((earlier, later) -> earlier.merge(LagPairing.applyMask(later, earlier)))
+                  .orElseThrow();
           default -> LagPairing.pairOperands(operands);
         };
     return result.series().form() == Form.LEVEL && !LEVEL_OPERATORS.contains(name)
@@ -267,21 +317,26 @@ final class LagAnalysis {
 
   private static LagDependence deriveLag(BoundCall call, LagDependence operand) {
     int count = call.getOptions().getInt("n");
-    Series series =
-        operand
-            .series()
-            .addAge(
-                call.getOptions().getScope() == Scope.TIME_OF_DAY
-                    ? new BarAge(count, 0)
-                    : new BarAge(0, count));
+    LagDependence lagged =
+        addLag(
+            describeCall(call),
+            operand,
+            call.getOptions().getScope() == Scope.TIME_OF_DAY
+                ? new BarAge(count, 0)
+                : new BarAge(0, count));
+    return readEarlierBar(call, lagged);
+  }
+
+  private static LagDependence addLag(Call call, LagDependence operand, BarAge shift) {
+    Series series = operand.series().addAge(shift);
     BarAge age = series.minAge();
-    return readEarlierBar(call, operand)
+    return operand
         .withSeries(series)
         .withLags(
             age != null && operand.unmarked().hasSeries()
                 ? List.of(
                     new Lag(
-                        describeCall(call),
+                        call,
                         series.index(),
                         operand.unmarked(),
                         series.form(),
@@ -331,28 +386,29 @@ final class LagAnalysis {
     Series series = operands.series();
     Form form = series.form().hasChange() ? Form.STATISTIC_OF_CHANGE : Form.SCORE;
     return operands
-        .withSeries(series.withReads(series.reads().enterModel(index)).withForm(form))
+        .withSeries(series.withReads(series.reads().toCrossSection(index)).withForm(form))
         .withReads(
             operands.unmarked().enterCrossSection(index),
             operands.marked().enterCrossSection(index));
   }
 
   /** {@code merged} has the kind of a special operator's operands. */
-  private static ValueKind deriveKind(BoundCall call, Series merged) {
-    String name = SplitDegrees.getBuiltInName(call);
+  private static ValueKind deriveKind(BoundCall call, Series merged, Function<Series, ValueKind> getter) {
+    String name = ValueKind.getRuleName(SplitDegrees.getBuiltInName(call), call.getOperands().stream().flatMap(each -> Stream.ofNullable(each.findConstant())));
+    Function<Argument, ValueKind> getKind = each -> getter.apply(getDependence(each).series());
     Family family = call.getOperator().getFamily();
-    List<ValueKind> kinds = call.getOperands().stream().map(LagAnalysis::getKind).toList();
+    List<ValueKind> kinds = call.getOperands().stream().map(getKind).toList();
     if (family == Family.AGGREGATE) {
       boolean ignoresValues = name.equals("count") || name.equals("latest_age");
       ValueKind kind =
           ignoresValues ? ValueKind.NEUTRAL.applyCondition(kinds.getFirst()) : kinds.getFirst();
       return call.findArgument("where")
-          .map(LagAnalysis::getKind)
-          .map(kind::applyCondition)
+          .map(getKind)
+          .map(kind::applyMask)
           .orElse(kind);
     }
     if (family == Family.SPECIAL && !name.equals("predict")) {
-      return merged.kind();
+      return getter.apply(merged);
     }
     return isSquare(name, call.getOperands())
         ? ValueKind.deriveFromCall("abs", family, kinds.subList(0, 1))
@@ -408,10 +464,6 @@ final class LagAnalysis {
     return LagDependence.mergeAll(arguments.map(LagAnalysis::getDependence).toList());
   }
 
-  private static ValueKind getKind(Argument argument) {
-    return getDependence(argument).series().kind();
-  }
-
   private static LagDependence getDependence(Argument argument) {
     return switch (argument.value()) {
       case Value.Bars bars -> bars.lags();
@@ -422,7 +474,7 @@ final class LagAnalysis {
                   Stream.ofNullable(records.input())
                       .flatMap(input -> ColumnRead.streamColumns(input, records.expression()))
                       .collect(toSet())),
-              ValueKind.deriveFromRecords(records.expression()));
+              records.expression());
       default -> LagDependence.NONE;
     };
   }

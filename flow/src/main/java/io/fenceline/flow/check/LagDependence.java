@@ -2,6 +2,7 @@ package io.fenceline.flow.check;
 
 import io.fenceline.flow.RestatedLags;
 import io.fenceline.flow.RestatedLags.Call;
+import io.fenceline.flow.plan.RecordExpression;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,6 +56,8 @@ record LagDependence(
     WEIGHT,
     /** It weights its own series. */
     OWN_PRODUCT,
+    /** It divides its own series, or is divided by it. Only the next operator sees this use. */
+    OWN_RATIO,
     /** It is added to another value. */
     SUM,
     /** Accompanies a use whose later value can be a return. The result is then no position. */
@@ -66,6 +69,7 @@ record LagDependence(
    *
    * @param index is equal for expressions that differ only by a lag or a constant factor
    * @param minAge that of the newest records that it reads, or null if it reads none
+   * @param listedKind its kind by {@link ValueKind#classifyListedColumn}
    * @param comparedIndexes a bit for each series whose change it contains
    */
   record Series(
@@ -74,12 +78,13 @@ record LagDependence(
       SeriesReads reads,
       Form form,
       ValueKind kind,
+      ValueKind listedKind,
       BigInteger comparedIndexes) {
     static final int NO_INDEX = 0;
     static final Series NONE = of(null, SeriesReads.NONE);
 
     static Series of(@Nullable BarAge minAge, SeriesReads reads) {
-      return new Series(NO_INDEX, minAge, reads, Form.LEVEL, ValueKind.NEUTRAL, BigInteger.ZERO);
+      return new Series(NO_INDEX, minAge, reads, Form.LEVEL, ValueKind.NEUTRAL, ValueKind.NEUTRAL, BigInteger.ZERO);
     }
 
     Series merge(Series other) {
@@ -92,34 +97,39 @@ record LagDependence(
           reads.merge(other.reads),
           form.compareTo(other.form) > 0 ? form : other.form,
           kind.compareTo(other.kind) > 0 ? kind : other.kind,
+          listedKind.compareTo(other.listedKind) > 0 ? listedKind : other.listedKind,
           comparedIndexes.or(other.comparedIndexes));
     }
 
     Series addAge(BarAge shift) {
       return minAge == null
           ? this
-          : new Series(index, minAge.addAge(shift), reads, form, kind, comparedIndexes);
+          : new Series(index, minAge.addAge(shift), reads, form, kind, listedKind, comparedIndexes);
     }
 
     Series addChange(Series operand) {
       return new Series(
-          index, minAge, reads, Form.CHANGE, kind, comparedIndexes.setBit(operand.index));
+          index, minAge, reads, Form.CHANGE, kind, listedKind, comparedIndexes.setBit(operand.index));
     }
 
     Series withIndex(int newIndex) {
-      return new Series(newIndex, minAge, reads, form, kind, comparedIndexes);
+      return new Series(newIndex, minAge, reads, form, kind, listedKind, comparedIndexes);
     }
 
     Series withReads(SeriesReads newReads) {
-      return new Series(index, minAge, newReads, form, kind, comparedIndexes);
+      return new Series(index, minAge, newReads, form, kind, listedKind, comparedIndexes);
     }
 
     Series withForm(Form newForm) {
-      return new Series(index, minAge, reads, newForm, kind, comparedIndexes);
+      return new Series(index, minAge, reads, newForm, kind, listedKind, comparedIndexes);
     }
 
     Series withKind(ValueKind newKind) {
-      return new Series(index, minAge, reads, form, newKind, comparedIndexes);
+      return withKinds(newKind, newKind);
+    }
+
+    Series withKinds(ValueKind newKind, ValueKind newListedKind) {
+      return new Series(index, minAge, reads, form, newKind, newListedKind, comparedIndexes);
     }
 
     /** Tells whether a position that is multiplied or divided by it can give a profit. */
@@ -168,8 +178,10 @@ record LagDependence(
         series, SeriesReads.NONE, SeriesReads.NONE, List.of(), Map.of(), RestatedLags.NONE);
   }
 
-  static LagDependence ofRecords(SeriesReads reads, ValueKind kind) {
-    return ofSeries(Series.of(BarAge.ZERO, reads).withKind(kind))
+  static LagDependence ofRecords(SeriesReads reads, RecordExpression expression) {
+    return ofSeries(Series.of(BarAge.ZERO, reads).withKinds(
+        ValueKind.deriveFromRecords(expression, ValueKind::classifyColumn),
+        ValueKind.deriveFromRecords(expression, ValueKind::classifyListedColumn)))
         .withReads(reads, SeriesReads.NONE);
   }
 
@@ -225,6 +237,10 @@ record LagDependence(
   LagDependence addUse(Use use, Call call) {
     return new LagDependence(
         series, unmarked, marked, lags, mergeUses(Map.of(use, call)), findings);
+  }
+
+  LagDependence addUses(LagDependence other) {
+    return new LagDependence(series, unmarked, marked, lags, mergeUses(other.uses), findings);
   }
 
   LagDependence removeUses(Use... removed) {

@@ -30,12 +30,39 @@ final class LagPairing {
   /** Merges a condition or a group with the values that it selects. */
   static LagDependence pairSelection(LagDependence selector, LagDependence values) {
     // A universe may select a lagged signal, but selecting it by a return evaluates it.
-    Series series = selector.series();
-    LagDependence selected =
-        series.form().hasChange() || series.kind().canSelectByReturn()
-            ? addUses(values, selector, Use.WEIGHT)
-            : values;
-    return applyWeight(selector, values, Use.PROFIT).merge(selected);
+    LagDependence evaluated = values.removeLags(lag -> !canEvaluate(selector.series(), lag));
+    return applyWeight(selector, values, Use.PROFIT)
+        .merge(values.addUses(addUses(evaluated, selector, Use.WEIGHT)));
+  }
+
+  /**
+   * Any unlisted column can contain the return that follows a signal's revision. Nothing follows
+   * the correction of a price, so only an evident return evaluates its lag.
+   */
+  private static boolean canEvaluate(Series selector, Lag lag) {
+    return selector.form().hasChange()
+        || (lag.reads().hasSignals()
+            ? selector.kind().canSelectByReturn() || selector.reads().hasSignals()
+            : selector.listedKind().canSelectByReturn());
+  }
+
+  /** Merges {@code value} with an operand that decides whether the result has it. */
+  static LagDependence applyMask(LagDependence value, LagDependence mask) {
+    return mask.series().kind() == ValueKind.RETURN_MASK
+        ? addUses(value.removeLags(lag -> !isMaskedByReturn(lag, mask)), mask, Use.WEIGHT)
+            .withLags(value.lags())
+        : value;
+  }
+
+  private static boolean isMaskedByReturn(Lag lag, LagDependence mask) {
+    return lag.reads().hasSignals() || mask.series().listedKind() == ValueKind.RETURN_MASK;
+  }
+
+  /** The sign of a ratio is that of the product, which is no change. */
+  static LagDependence applySign(LagDependence value) {
+    return findUse(value, Use.OWN_RATIO)
+        .map(call -> value.addUse(Use.OWN_PRODUCT, call))
+        .orElse(value);
   }
 
   /** Merges the operands of {@code if}. */
@@ -52,10 +79,13 @@ final class LagPairing {
 
   static LagDependence pairTerms(LagDependence left, LagDependence right) {
     return markChange(
-        addUses(omitChanges(left, right), right, Use.SUM)
-            .merge(addUses(omitChanges(right, left), left, Use.SUM)),
+        addTerm(left, right).merge(addTerm(right, left)),
         left.series(),
         right.series());
+  }
+
+  private static LagDependence addTerm(LagDependence value, LagDependence term) {
+    return addUses(applyMask(omitChanges(value, term), term), term, Use.SUM);
   }
 
   static LagDependence pairCompared(LagDependence left, LagDependence right) {
@@ -72,16 +102,35 @@ final class LagPairing {
   static LagDependence pairQuotient(LagDependence dividend, LagDependence divisor) {
     LagDependence scaled = dividend;
     if (dividend.series().isSameSeries(divisor.series())) {
-      scaled = omitChanges(dividend, divisor);
+      Use use = isEvidentReturn(divisor.series()) ? Use.OWN_PRODUCT : Use.OWN_RATIO;
+      scaled =
+          omitChanges(dividend, divisor)
+              .addUses(addUses(dividend, divisor, use))
+              .addUses(addUses(divisor, dividend, use));
     } else if (divisor.series().canMeasureProfit()) {
       LagDependence weight =
-          dividend.removeLags(lag -> lag.form() == Form.LEVEL && isChange(lag, dividend, divisor));
+          dividend.removeLags(lag ->
+              (lag.form() == Form.LEVEL && isChange(lag, dividend, divisor))
+                  || (!lag.reads().hasSignals() && isQuantity(divisor.series())));
       scaled = dividend.merge(applyWeight(weight, divisor, Use.WEIGHT));
     }
     return markChange(
         scaled.merge(applyWeight(omitChanges(divisor, dividend), dividend, Use.WEIGHT)),
         dividend.series(),
         divisor.series());
+  }
+
+  private static boolean isEvidentReturn(Series series) {
+    return series.listedKind() == ValueKind.RETURN
+        && (series.form() == Form.CHANGE
+            || series.reads().columns().stream()
+                .anyMatch(column -> ColumnRead.isReturnName(column.name())));
+  }
+
+  private static boolean isQuantity(Series series) {
+    return series.listedKind() == ValueKind.NEUTRAL
+        && series.form() != Form.CHANGE
+        && !series.reads().hasSignals();
   }
 
   /** Applies a statistic over keys. */
@@ -161,7 +210,7 @@ final class LagPairing {
     return signal.lags().isEmpty()
         && !signal.unmarked().hasSeries()
         && !signal.uses().containsKey(Use.POSSIBLE_PROFIT)
-        && (outcome.form() == Form.CHANGE || outcome.kind() == ValueKind.RETURN)
+        && (outcome.form() == Form.CHANGE || outcome.kind().compareTo(ValueKind.RETURN) >= 0)
         && age != null
         && outcomeAge != null
         && age.canExceed(outcomeAge);

@@ -12,13 +12,16 @@ import java.util.Set;
  * @param columns the columns that it reads outside cross-sections
  * @param aggregates the aggregates outside cross-sections
  * @param crossSections the outermost cross-sectional, panel and model calls
+ * @param hasSignals whether it reads a model, or at any depth a column that {@linkplain
+ *     ColumnRead#isUnlisted is unlisted}. The market can react to their revisions, whereas it has
+ *     always known the right price and volume
  */
 record SeriesReads(
-    Set<String> inputs, Set<ColumnRead> columns, BigInteger aggregates, BigInteger crossSections) {
+    Set<String> inputs, Set<ColumnRead> columns, BigInteger aggregates, BigInteger crossSections, boolean hasSignals) {
   static final SeriesReads NONE = ofRecords(Set.of(), Set.of());
 
   static SeriesReads ofRecords(Set<String> inputs, Set<ColumnRead> columns) {
-    return new SeriesReads(inputs, columns, BigInteger.ZERO, BigInteger.ZERO);
+    return new SeriesReads(inputs, columns, BigInteger.ZERO, BigInteger.ZERO, columns.stream().anyMatch(ColumnRead::isUnlisted));
   }
 
   SeriesReads merge(SeriesReads other) {
@@ -26,22 +29,27 @@ record SeriesReads(
         mergeSets(inputs, other.inputs),
         mergeSets(columns, other.columns),
         aggregates.or(other.aggregates),
-        crossSections.or(other.crossSections));
+        crossSections.or(other.crossSections), hasSignals || other.hasSignals);
   }
 
   SeriesReads enterAggregate(int index) {
     return inputs.isEmpty()
         ? NONE
-        : new SeriesReads(inputs, columns, toBit(index), BigInteger.ZERO);
+        : new SeriesReads(inputs, columns, toBit(index), BigInteger.ZERO, hasSignals);
   }
 
   SeriesReads enterCrossSection(int index) {
-    return inputs.isEmpty() && !hasCrossSections() ? NONE : enterModel(index);
+    return inputs.isEmpty() && !hasCrossSections() ? NONE : toCrossSection(index);
   }
 
   /** Each version of a model restates its result, whatever the features read. */
   SeriesReads enterModel(int index) {
-    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index));
+    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index), true);
+  }
+
+  /** As {@link #enterCrossSection}, also if it reads no input. */
+  SeriesReads toCrossSection(int index) {
+    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index), hasSignals);
   }
 
   boolean hasCrossSections() {

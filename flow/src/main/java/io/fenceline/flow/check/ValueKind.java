@@ -6,6 +6,8 @@ import io.fenceline.flow.plan.RecordExpression;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What a value can tell about the direction of its bar's return. The operators that tell nothing
@@ -20,7 +22,9 @@ enum ValueKind {
   COLUMN,
   /** The absolute value or square of a return. Its average is a volatility. */
   MAGNITUDE,
-  RETURN;
+  RETURN,
+  /** A value that a return makes null, so that even a sum with it is a selection. */
+  RETURN_MASK;
 
   private static final Set<String> AVERAGES =
       Set.of(
@@ -38,26 +42,39 @@ enum ValueKind {
           "cs_median",
           "cs_max");
   private static final Set<String> THRESHOLDS = Set.of("<", "<=", ">", ">=", "==", "!=", "cs_top");
+  private static final RecordExpression NULL = new RecordExpression.Constant(Double.NaN);
 
-  static ValueKind deriveFromRecords(RecordExpression expression) {
+  static ValueKind deriveFromRecords(
+      RecordExpression expression, Function<RecordExpression.Column, ValueKind> classifier) {
     return switch (expression) {
-      case RecordExpression.Column column -> classifyColumn(column);
+      case RecordExpression.Column column -> classifier.apply(column);
       case RecordExpression.Elementwise call ->
           deriveFromCall(
-              call.operator().getName(),
+              getRuleName(call.operator().getName(), call.arguments().stream()),
               Family.ELEMENTWISE,
-              call.arguments().stream().map(ValueKind::deriveFromRecords).toList());
-      case RecordExpression.Previous join -> deriveFromRecords(join.value());
-      case RecordExpression.AsOf join -> deriveFromRecords(join.value());
+              call.arguments().stream().map(each -> deriveFromRecords(each, classifier)).toList());
+      case RecordExpression.Previous join -> deriveFromRecords(join.value(), classifier);
+      case RecordExpression.AsOf join -> deriveFromRecords(join.value(), classifier);
       default -> NEUTRAL;
     };
   }
 
-  /** {@code name} is "abs" for a square too. */
+  /** Returns "mask" for an {@code if} with a null branch, and otherwise {@code name}. */
+  static String getRuleName(String name, Stream<RecordExpression> operands) {
+    return name.equals("if") && operands.anyMatch(NULL::equals) ? "mask" : name;
+  }
+
+  /** {@code name} is a {@linkplain #getRuleName rule's}, and "abs" for a square too. */
   static ValueKind deriveFromCall(String name, Family family, List<ValueKind> operands) {
+    if (family == Family.ELEMENTWISE && operands.contains(RETURN_MASK)) {
+      return name.equals("is_null") || name.equals("coalesce") ? RETURN : RETURN_MASK;
+    }
     return switch (name) {
       case "is_null", "ts_std", "ts_var", "cs_std" -> NEUTRAL;
       case "lag", "ffill", "coalesce", "float64" -> Collections.max(operands);
+      case "sqrt" ->
+          operands.contains(RETURN) ? RETURN_MASK : combineOperands(name, family, operands);
+      case "mask" -> Collections.max(operands.subList(1, 3)).applyMask(operands.getFirst());
       case "if" -> Collections.max(operands.subList(1, 3)).applyCondition(operands.getFirst());
       case "and", "or", "not", "==", "!=" ->
           combineOperands(
@@ -71,12 +88,17 @@ enum ValueKind {
     return condition.canSelectByReturn() ? RETURN : this;
   }
 
+  /** Returns the kind of this value if it is null unless {@code condition} holds. */
+  ValueKind applyMask(ValueKind condition) {
+    return condition.canSelectByReturn() ? RETURN_MASK : this;
+  }
+
   boolean canBeReturn() {
     return this == COLUMN || canSelectByReturn();
   }
 
   boolean canSelectByReturn() {
-    return this == MAGNITUDE || this == RETURN;
+    return compareTo(MAGNITUDE) >= 0;
   }
 
   private static ValueKind combineOperands(String name, Family family, List<ValueKind> operands) {
@@ -94,8 +116,14 @@ enum ValueKind {
     return readsOneBar || AVERAGES.contains(name) ? PRICE : RETURN;
   }
 
-  private static ValueKind classifyColumn(RecordExpression.Column column) {
-    ColumnRead read = ColumnRead.of("", column.name());
+  /** As {@link #classifyColumn}, if only the columns named as prices or returns contain those. */
+  static ValueKind classifyListedColumn(RecordExpression.Column column) {
+    ValueKind kind = classifyColumn(column);
+    return kind == COLUMN || ColumnRead.isMonetaryName(column.name()) ? NEUTRAL : kind;
+  }
+
+  static ValueKind classifyColumn(RecordExpression.Column column) {
+    ColumnRead read = ColumnRead.of("", column);
     if (column.type() == ValueType.STRING || read.isShareCount()) {
       return NEUTRAL;
     }

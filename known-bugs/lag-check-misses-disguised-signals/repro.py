@@ -1,4 +1,4 @@
-"""The look-ahead check accepts a restated lag that meets a return indirectly.
+"""The look-ahead check accepts a signal that is named like a price, and a null from a logarithm.
 
 The control writes lag(first_release(...), 1).
 """
@@ -23,15 +23,11 @@ let close  = last(prices.close)
 let ret    = close / lag(close, 1) - 1
 let signal = last(estimates.surprise)
 let held   = lag({MARK}(signal), 1)
-let plain  = last(prices.ret)
-let inverse_profit = first_release(held / lag(close, 1) - held / close)
+let target = lag({MARK}(last(estimates.price)), 1)
 """
 STATEMENTS = [
-    "output profit = cs_sum(held + if(ret > 0, 0, null))",
-    "output profit = cs_sum(if(last(prices.is_up), held, 0))",
-    f"output profit = cs_sum(sign(plain / lag({MARK}(plain), 1)))",
-    f"output profit = cs_sum({'held' if IS_CONTROL else '(signal - diff(signal, 1))'} * ret)",
-    "output profit = cs_sum(lag(inverse_profit, 1) * (1 + ret))",
+    "output profit = cs_sum(if(last(prices.is_up), target, 0))",
+    "output profit = cs_sum(held + 0 * log(ret))",
 ]
 
 
@@ -53,14 +49,12 @@ def main() -> None:
         known_time=rows["event_time"] + pd.Timedelta(hours=3), surprise=revised_values.ravel()
     )[is_revised.ravel()]
     estimates = pd.concat([rows.assign(surprise=generator.normal(size=shape).ravel()), revisions])
-    prices = rows.assign(close=closes, ret=returns.ravel(), is_up=1.0 * (returns.ravel() > 0))
-    price_revisions = prices[is_revised.ravel()].assign(
-        known_time=revisions["known_time"], ret=0.01 * revisions["surprise"]
-    )
+    estimates["price"] = estimates["surprise"]
+    prices = rows.assign(close=closes, is_up=1.0 * (returns.ravel() > 0))
     with Cluster("--coordinators", 1, "--stores", 1, "--workers", 1, "--gate-shards", 1) as cluster:
         client = fenceline.connect(cluster.config_file)
         client.import_frame("estimates", estimates, repeats="revisions")
-        client.import_frame("prices", pd.concat([prices, price_revisions]), repeats="revisions")
+        client.import_frame("prices", prices)
         client.seal_snapshot()
         errors = []
         for statement in STATEMENTS:
