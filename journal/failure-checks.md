@@ -41,4 +41,4 @@ The flags of plug-ins and the added aggregates of comparisons between records we
 - `predict` had the same fault for a version with another feature count. A test with shared columns showed it.
 - Plans with one flow id can now have different aggregates. Live workers named a series by the flow id, and now use the hash of the definition.
 - A number cannot carry an exception's text. A flag holds the text's hash, and each worker keeps its last 4,096 texts. If another worker computed the column, the message names the operators and suggests a replay.
-- The CPU, heap and stack limits are not values. An operator that never returns would cost 2 s for each key and bar before the first window could fail.
+- The CPU and heap limits [are not values](bugs/bug-discarded-plugin-call-fails-run.md). An operator that never returns would cost 2 s for each key and bar before the first window could fail.

@@ -6,4 +6,4 @@
 - **Fix:** `TermSigns` derives which signs the flow's text gives to the terms of a sum. A sum or mean of both signs, over records, bars or keys, needs its terms exactly. `IntegerCancellations` also follows a product within a record, and a quotient by a `sum`, `count`, `ts_count` or `cs_count`. A product is tested by its `int64` factor, because testing its result would fail a large traded value of exact prices and sizes.
 - **Test:** `LargeIntegerTest.version6FailsWhereALargeValueCancels`.
 - **Cost:** A signed volume over an `int64` column, or the deviation of a traded value, gets a new flow id and one more aggregate over that column. Its time was not measured. Of 36 flow files of the examples and benchmarks, compiled with `int64` sizes and volumes, only `trade_and_quote.flow` changed, from 21 to 26 nodes. The desk's generated signed volume has the same form.
-- **Not fixed:** By reading, a sign that only the data holds is not seen, as in `sum(t.side * t.sent)`. Checking every product would add an aggregate to every traded value. A state, a product of two bar values and any other quotient still end the tracking, so that returns and ratios get no check.
+- **Later:** [Columns of signs, products and states](bug-int64-cancels-through-signs-products-and-states.md) are checked too.

@@ -1,4 +1,4 @@
-"""A plug-in exhausts its stack for a key that the filter discards. Only a replay then fails."""
+"""A plug-in never returns for a key that the filter discards. Only a replay then fails."""
 
 import sys
 from pathlib import Path
@@ -13,11 +13,11 @@ import io.fenceline.spi.*;
 public final class Factorial implements TimeSeriesOperator {
   @Override
   public double computeValue(double[][] arguments, double[] options) {
-    return multiplyDown((int) arguments[0][0]);
-  }
-
-  private static double multiplyDown(int n) {
-    return n == 0 ? 1 : n * multiplyDown(n - 1);
+    double product = 1;
+    for (double n = arguments[0][0]; n != 0; n--) {
+      product *= n;
+    }
+    return product;
   }
 }
 """

@@ -105,9 +105,9 @@ final class PluginHost {
         } else {
           failure = "did not return one value for each of the %s members".formatted(resultLength);
         }
-      } catch (InvocationTargetException | RuntimeException e) {
-        // An error, such as a stack overflow, can depend on the machine.
-        if (e.getCause() instanceof Error) {
+      } catch (InvocationTargetException | RuntimeException | StackOverflowError e) {
+        // Any other error can leave a class unusable.
+        if (e.getCause() instanceof Error error && !(error instanceof StackOverflowError)) {
           throw e;
         }
         failure = describeFailure(e, results.failedIndexes().size() < MAX_MESSAGE_COUNT);

@@ -102,7 +102,6 @@ class PluginProcessTest {
           """
           while (true) {}                                                      | did not return within 2 s
           var blocks = new ArrayList<>(); while (true) blocks.add(new int[999]); | exhausted its heap
-          return computeValue(arguments, options);                             | StackOverflowError
           """)
   void failureAffectsOnlyItsOwnBatch(String failure, String expected) throws IOException {
     PluginJar jar = loadOperator("if (x[0] > 0) return x[0]; " + failure);
@@ -115,6 +114,16 @@ class PluginProcessTest {
         .hasMessageContaining(expected)
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OPERATOR_FAILED);
     assertThat(callForEach(jar, 3)).containsExactly(3);
+  }
+
+  @Test
+  void stackOverflowAffectsOnlyItsOwnCall() throws IOException {
+    PluginJar jar = loadOperator("return x[0] > 0 ? x[0] : computeValue(arguments, options);");
+
+    double[] results = callForEach(jar, -1, 2);
+
+    assertThat(getFailureMessage(results[0])).contains("StackOverflowError");
+    assertThat(results[1]).isEqualTo(2);
   }
 
   @Test

@@ -118,17 +118,25 @@ class LargeIntegerTest {
         "sum(t.id) / count(t.id) - sum(t.size) / count(t.size)",
         "(sum(t.id * t.price) - sum(t.size * t.price)) / sum(t.price)",
         "ts_std(sum(t.id * t.price) / sum(t.price), 3)",
-        "cs_demean(sum(t.id))"
+        "cs_demean(sum(t.id))",
+        "sum(t.side * t.id)",
+        "cs_sum(last(t.id / 1e6 * t.side))",
+        "ts_sum(last(t.side) * id, 3)",
+        "id * price - lag(id, 1) * price",
+        "mean(t.id) / price - max(t.id) / price",
+        "s - mean(t.size); start \"1970-01-01T00:03:00Z\"; state s = mean(t.id)",
+        "s; start \"1970-01-01T00:03:00Z\"; state a = mean(t.id); state b = prior(a); state s = prior(b) - a"
       })
   void version6FailsWhereALargeValueCancels(String expression) {
-    Plan plan = compileBody("output x = " + expression, 6);
-    Plan stored = compileBody("output x = " + expression, 5);
+    String body = createBody(expression);
+    Plan plan = compileBody(body, 6);
+    Plan stored = compileBody(body, 5);
 
     assertThat(evaluateAll(plan, CATALOG).failure()).hasMessageContainingAll("'t.id'", "float64(");
     assertThat(evaluateAll(plan, createCatalog(0x1p53 - 1)).failure()).isNull();
     assertThat(evaluateAll(stored, CATALOG).failure()).isNull();
     assertThat(plan.getFlowId()).isNotEqualTo(stored.getFlowId());
-    String rounding = createText("output x = " + expression).replace("t.id", "float64(t.id)");
+    String rounding = createText(body).replace("t.id", "float64(t.id)");
     assertThat(evaluateAll(compileText(rounding, 6), CATALOG).failure()).isNull();
   }
 
@@ -144,7 +152,9 @@ class LargeIntegerTest {
         "bar_end() - last(t.id / 1e9)",
         "sum(t.id * t.price) / sum(t.id) - price",
         "sum(t.id - t.size) + (id > last(t.size)) + diff(id, 2)",
-        "cs_mean(price, weight = sum(t.id))"
+        "cs_mean(price, weight = sum(t.id))",
+        "ts_std(price * sum(t.size), 3) + ts_sum(diff(price, 1) * sum(t.size), 3)",
+        "ts_std(sum(t.price * t.id) / sum(t.id), 3)"
       })
   void version6KeepsTheIdOfAFlowWithoutANewCheck(String expression) {
     Plan plan = compileBody("output x = " + expression, 6);
@@ -176,7 +186,13 @@ class LargeIntegerTest {
         "output x = if(id > 0, price, null)",
         "output x = ts_std(sum(t.size * (t.price * 1e18)), 3)",
         "output x = coalesce(lag(last(t.size), 100), price * 1e300)",
-        "output x = last(if(t.price > 0, 1e18, t.size))"
+        "output x = last(if(t.price > 0, 1e18, t.size))",
+        "output x = diff(sum(t.price * t.id) / sum(t.id), 1)",
+        "output x = ts_std(sum(t.id, where = t.side < 0) / sum(t.id), 3)",
+        "output x = ts_std(ts_sum(sum(t.price * t.id), 2) / ts_sum(sum(t.id), 2), 3)",
+        "output x = sum(t.side * t.side * t.id) + price * ts_std(price * id / id, 3)",
+        "start \"1970-01-01T00:03:00Z\"; state s = last(t.id / 1e9); output x = bar_end() - s",
+        "start \"1970-01-01T00:03:00Z\"; state s = coalesce(prior(s), 0) + sum(t.id); output x = s"
       })
   void acceptsUsesThatNeedNoExactLargeValue(String body) {
     assertThat(evaluateAll(compileBody(body, 5), CATALOG).failure()).isNull();
@@ -202,6 +218,12 @@ class LargeIntegerTest {
     return new WindowRange(
         plan.getSchedule().findWindowAtOrBefore(firstMinute * Times.MINUTE - 1) + 1,
         plan.getSchedule().findWindowAtOrBefore(lastMinute * Times.MINUTE) + 1);
+  }
+
+  /** The statements that follow the expression in {@code text} precede its output. */
+  private static String createBody(String text) {
+    String[] parts = text.split(";", 2);
+    return (parts.length > 1 ? parts[1] + ";" : "") + "output x = " + parts[0];
   }
 
   private static Plan compileBody(String body, int version) {
@@ -236,6 +258,7 @@ class LargeIntegerTest {
         Schema.of(
             new Schema.Column("id", ColumnType.INT64),
             new Schema.Column("size", ColumnType.INT64),
+            new Schema.Column("side", ColumnType.FLOAT64),
             new Schema.Column("price", ColumnType.FLOAT64));
     return TestCatalog.of(new TestDataset("t", schema, versions));
   }
@@ -243,6 +266,9 @@ class LargeIntegerTest {
   private static RecordVersion createVersion(
       String key, long eventTime, long knownTime, double id, double price) {
     return RecordVersion.of(
-        key, eventTime, knownTime, Map.of("id", id, "size", price, "price", price));
+        key,
+        eventTime,
+        knownTime,
+        Map.of("id", id, "size", price, "side", price > 5 ? -1.0 : 1.0, "price", price));
   }
 }

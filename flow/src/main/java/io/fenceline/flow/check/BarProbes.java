@@ -100,7 +100,8 @@ final class BarProbes {
       case "diff" -> first.combineWith(earlier, Double::sum).withFlat(0);
       case "ts_sum" -> first.combineWith(earlier, Double::sum);
       case "ts_mean" ->
-          first.combineWith(earlier, Double::sum)
+          first
+              .combineWith(earlier, Double::sum)
               .mapValues(value -> value / call.getOptions().getInt("n"))
               .withFlat(first.flat);
       default -> null;

@@ -1,10 +1,9 @@
 package io.fenceline.flow.check;
 
 import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.ColumnNames;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
-import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,49 +17,21 @@ record ColumnRead(String input, String name, boolean isUnlisted) {
   private static final String PRICE = "price";
   private static final String QUANTITY = "quantity";
   private static final String SHARE_COUNT = "shares";
-  private static final String PRICE_WORDS =
-      "price|prc|px|open|high|low|close|last|vwap|bid|ask|mid|settle|settlement";
-  private static final String QUALIFIERS =
-      "(adj|adjusted|unadjusted|raw|official|opening|closing|best|trade|dollar|hi|lo|%s){0,2}"
-          .formatted(PRICE_WORDS);
-  private static final Pattern SEPARATOR = Pattern.compile("[ _./-]");
-  private static final Pattern PRICE_NAME =
-      Pattern.compile(QUALIFIERS + "(" + PRICE_WORDS + ")" + QUALIFIERS);
-  private static final Pattern QUANTITY_NAME =
-      Pattern.compile(QUALIFIERS + "(quantity|qty|size|volume|turnover|marketcap)" + QUALIFIERS);
-  private static final Pattern MONETARY_WORD = Pattern.compile("dollar|turnover|marketcap");
-  private static final Pattern SHARE_COUNT_NAME = Pattern.compile("shares(outstanding)?|shrout");
-  private static final Pattern RETURN_NAME =
-      Pattern.compile("(log|total|excess|daily)?(ret|retx|return|returns)");
 
   private ColumnRead(String input, String name) {
     this(input, name, false);
   }
 
   static ColumnRead of(String input, RecordExpression.Column column) {
-    String letters = normalizeName(column.name());
-    if (SHARE_COUNT_NAME.matcher(letters).matches()) {
+    if (ColumnNames.isShareCount(column.name())) {
       return new ColumnRead(input, SHARE_COUNT);
     }
-    if (PRICE_NAME.matcher(letters).matches()) {
+    if (ColumnNames.isPrice(column.name())) {
       return new ColumnRead(input, PRICE);
     }
-    return QUANTITY_NAME.matcher(letters).matches()
+    return ColumnNames.isQuantity(column.name())
         ? new ColumnRead(input, QUANTITY)
         : new ColumnRead(input, column.name(), column.type() == ValueType.NUMBER);
-  }
-
-  /** Tells whether the quantity {@code columnName} is a count times a price. */
-  static boolean isMonetaryName(String columnName) {
-    return MONETARY_WORD.matcher(normalizeName(columnName)).find();
-  }
-
-  static boolean isReturnName(String columnName) {
-    return RETURN_NAME.matcher(normalizeName(columnName)).matches();
-  }
-
-  private static String normalizeName(String columnName) {
-    return SEPARATOR.matcher(columnName.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
   static Stream<ColumnRead> streamColumns(Input input, RecordExpression expression) {

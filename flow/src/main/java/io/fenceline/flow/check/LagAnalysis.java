@@ -108,7 +108,8 @@ final class LagAnalysis {
         call.getOperands().stream()
             .map(LagAnalysis::getDependence)
             .map(each -> takesSign(name, call) ? LagPairing.applySign(each) : each)
-            .map(each -> each.uses().containsKey(Use.OWN_RATIO) ? each.removeUses(Use.OWN_RATIO) : each)
+            .map(each ->
+                each.uses().containsKey(Use.OWN_RATIO) ? each.removeUses(Use.OWN_RATIO) : each)
             .map(each -> LINEAR_OPERATORS.contains(name) ? each : LagPairing.applyNonlinear(each))
             .map(each -> SCORING_OPERATORS.contains(name) ? each.removeUses(Use.values()) : each)
             .toList();
@@ -335,13 +336,7 @@ final class LagAnalysis {
         .withLags(
             age != null && operand.unmarked().hasSeries()
                 ? List.of(
-                    new Lag(
-                        call,
-                        series.index(),
-                        operand.unmarked(),
-                        series.form(),
-                        age,
-                        false))
+                    new Lag(call, series.index(), operand.unmarked(), series.form(), age, false))
                 : List.of());
   }
 
@@ -393,8 +388,12 @@ final class LagAnalysis {
   }
 
   /** {@code merged} has the kind of a special operator's operands. */
-  private static ValueKind deriveKind(BoundCall call, Series merged, Function<Series, ValueKind> getter) {
-    String name = ValueKind.getRuleName(SplitDegrees.getBuiltInName(call), call.getOperands().stream().flatMap(each -> Stream.ofNullable(each.findConstant())));
+  private static ValueKind deriveKind(
+      BoundCall call, Series merged, Function<Series, ValueKind> getter) {
+    String name =
+        ValueKind.getRuleName(
+            SplitDegrees.getBuiltInName(call),
+            call.getOperands().stream().flatMap(each -> Stream.ofNullable(each.findConstant())));
     Function<Argument, ValueKind> getKind = each -> getter.apply(getDependence(each).series());
     Family family = call.getOperator().getFamily();
     List<ValueKind> kinds = call.getOperands().stream().map(getKind).toList();
@@ -402,10 +401,7 @@ final class LagAnalysis {
       boolean ignoresValues = name.equals("count") || name.equals("latest_age");
       ValueKind kind =
           ignoresValues ? ValueKind.NEUTRAL.applyCondition(kinds.getFirst()) : kinds.getFirst();
-      return call.findArgument("where")
-          .map(getKind)
-          .map(kind::applyMask)
-          .orElse(kind);
+      return call.findArgument("where").map(getKind).map(kind::applyMask).orElse(kind);
     }
     if (family == Family.SPECIAL && !name.equals("predict")) {
       return getter.apply(merged);

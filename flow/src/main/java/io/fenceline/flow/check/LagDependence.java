@@ -84,7 +84,14 @@ record LagDependence(
     static final Series NONE = of(null, SeriesReads.NONE);
 
     static Series of(@Nullable BarAge minAge, SeriesReads reads) {
-      return new Series(NO_INDEX, minAge, reads, Form.LEVEL, ValueKind.NEUTRAL, ValueKind.NEUTRAL, BigInteger.ZERO);
+      return new Series(
+          NO_INDEX,
+          minAge,
+          reads,
+          Form.LEVEL,
+          ValueKind.NEUTRAL,
+          ValueKind.NEUTRAL,
+          BigInteger.ZERO);
     }
 
     Series merge(Series other) {
@@ -109,7 +116,13 @@ record LagDependence(
 
     Series addChange(Series operand) {
       return new Series(
-          index, minAge, reads, Form.CHANGE, kind, listedKind, comparedIndexes.setBit(operand.index));
+          index,
+          minAge,
+          reads,
+          Form.CHANGE,
+          kind,
+          listedKind,
+          comparedIndexes.setBit(operand.index));
     }
 
     Series withIndex(int newIndex) {
@@ -179,9 +192,11 @@ record LagDependence(
   }
 
   static LagDependence ofRecords(SeriesReads reads, RecordExpression expression) {
-    return ofSeries(Series.of(BarAge.ZERO, reads).withKinds(
-        ValueKind.deriveFromRecords(expression, ValueKind::classifyColumn),
-        ValueKind.deriveFromRecords(expression, ValueKind::classifyListedColumn)))
+    return ofSeries(
+            Series.of(BarAge.ZERO, reads)
+                .withKinds(
+                    ValueKind.deriveFromRecords(expression, ValueKind::classifyColumn),
+                    ValueKind.deriveFromRecords(expression, ValueKind::classifyListedColumn)))
         .withReads(reads, SeriesReads.NONE);
   }
 

@@ -6,6 +6,7 @@ import io.fenceline.flow.check.LagDependence.Form;
 import io.fenceline.flow.check.LagDependence.Lag;
 import io.fenceline.flow.check.LagDependence.Series;
 import io.fenceline.flow.check.LagDependence.Use;
+import io.fenceline.flow.plan.ColumnNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -79,9 +80,7 @@ final class LagPairing {
 
   static LagDependence pairTerms(LagDependence left, LagDependence right) {
     return markChange(
-        addTerm(left, right).merge(addTerm(right, left)),
-        left.series(),
-        right.series());
+        addTerm(left, right).merge(addTerm(right, left)), left.series(), right.series());
   }
 
   private static LagDependence addTerm(LagDependence value, LagDependence term) {
@@ -124,7 +123,7 @@ final class LagPairing {
     return series.listedKind() == ValueKind.RETURN
         && (series.form() == Form.CHANGE
             || series.reads().columns().stream()
-                .anyMatch(column -> ColumnRead.isReturnName(column.name())));
+                .anyMatch(column -> ColumnNames.isReturn(column.name())));
   }
 
   private static boolean isQuantity(Series series) {

@@ -17,11 +17,20 @@ import java.util.Set;
  *     always known the right price and volume
  */
 record SeriesReads(
-    Set<String> inputs, Set<ColumnRead> columns, BigInteger aggregates, BigInteger crossSections, boolean hasSignals) {
+    Set<String> inputs,
+    Set<ColumnRead> columns,
+    BigInteger aggregates,
+    BigInteger crossSections,
+    boolean hasSignals) {
   static final SeriesReads NONE = ofRecords(Set.of(), Set.of());
 
   static SeriesReads ofRecords(Set<String> inputs, Set<ColumnRead> columns) {
-    return new SeriesReads(inputs, columns, BigInteger.ZERO, BigInteger.ZERO, columns.stream().anyMatch(ColumnRead::isUnlisted));
+    return new SeriesReads(
+        inputs,
+        columns,
+        BigInteger.ZERO,
+        BigInteger.ZERO,
+        columns.stream().anyMatch(ColumnRead::isUnlisted));
   }
 
   SeriesReads merge(SeriesReads other) {
@@ -29,7 +38,8 @@ record SeriesReads(
         mergeSets(inputs, other.inputs),
         mergeSets(columns, other.columns),
         aggregates.or(other.aggregates),
-        crossSections.or(other.crossSections), hasSignals || other.hasSignals);
+        crossSections.or(other.crossSections),
+        hasSignals || other.hasSignals);
   }
 
   SeriesReads enterAggregate(int index) {

@@ -2,6 +2,7 @@ package io.fenceline.flow.check;
 
 import io.fenceline.flow.operator.Family;
 import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.ColumnNames;
 import io.fenceline.flow.plan.RecordExpression;
 import java.util.Collections;
 import java.util.List;
@@ -119,7 +120,7 @@ enum ValueKind {
   /** As {@link #classifyColumn}, if only the columns named as prices or returns contain those. */
   static ValueKind classifyListedColumn(RecordExpression.Column column) {
     ValueKind kind = classifyColumn(column);
-    return kind == COLUMN || ColumnRead.isMonetaryName(column.name()) ? NEUTRAL : kind;
+    return kind == COLUMN || ColumnNames.isMonetary(column.name()) ? NEUTRAL : kind;
   }
 
   static ValueKind classifyColumn(RecordExpression.Column column) {
@@ -128,9 +129,9 @@ enum ValueKind {
       return NEUTRAL;
     }
     if (read.isQuantity()) {
-      return ColumnRead.isMonetaryName(column.name()) ? PRICE : NEUTRAL;
+      return ColumnNames.isMonetary(column.name()) ? PRICE : NEUTRAL;
     }
-    if (ColumnRead.isReturnName(column.name())) {
+    if (ColumnNames.isReturn(column.name())) {
       return RETURN;
     }
     return read.isPrice() ? PRICE : COLUMN;

@@ -1,18 +1,22 @@
 package io.fenceline.flow.plan;
 
+import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.IntegerUses.RecordFlag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Tells where the leading digits of an int64 cancel, so that its rounding is all that is left.
  *
  * <p>A <em>derived</em> value is an int64, or a sum, mean, shift or constant multiple of one, its
- * product with a weight of its record, or its quotient by a count or a sum of records. Unlike the
+ * product with a weight of its record, or its quotient by a count or a sum of records. One that is
+ * no quantity, such as a time, is also followed through any product, quotient and state. Unlike the
  * values of {@link IntegerUses}, it can be published as an approximation.
  */
 final class IntegerCancellations {
@@ -20,6 +24,8 @@ final class IntegerCancellations {
   enum Effect {
     /** The result is derived too. */
     CARRIED,
+    /** As {@link #CARRIED}, unless the argument is a quantity, which only weights the result. */
+    SCALED,
     CANCELLED,
     NONE
   }
@@ -59,6 +65,7 @@ final class IntegerCancellations {
                 || (plan.getNodes().get(otherId) instanceof Node.Constant(double value)
                     && !IntegerUses.isSmall(value)));
       }
+      case Node.State _ -> Effect.CARRIED;
       case Node.TimeSeries call
           when index < Node.Panel.omitWeight(call.arguments(), call.options()).size() ->
           classifyStatistic(call.operator());
@@ -97,8 +104,8 @@ final class IntegerCancellations {
     return switch (operator.getName()) {
       case "+", "-" -> canOtherBeLarge ? Effect.CANCELLED : Effect.CARRIED;
       case "<", "<=", ">", ">=", "==", "!=" -> canOtherBeLarge ? Effect.CANCELLED : Effect.NONE;
-      case "*" -> isOtherScale ? Effect.CARRIED : Effect.NONE;
-      case "/" -> isOtherScale && index == 0 ? Effect.CARRIED : Effect.NONE;
+      case "*" -> isOtherScale ? Effect.CARRIED : Effect.SCALED;
+      case "/" -> index > 0 ? Effect.NONE : isOtherScale ? Effect.CARRIED : Effect.SCALED;
       default -> Effect.NONE;
     };
   }
@@ -117,6 +124,57 @@ final class IntegerCancellations {
       case Node.CrossSection call -> call.operator().getName().equals("cs_count");
       default -> false;
     };
+  }
+
+  /** Tells whether {@code expression} has a product with a column that can hold signs. */
+  static boolean hasSignColumn(IntegerUses uses, RecordExpression expression, Input input) {
+    if (!(expression instanceof RecordExpression.Elementwise call)
+        || call.operator().getName().equals("abs")) {
+      return false;
+    }
+    List<RecordExpression> operands = call.arguments();
+    for (int index = 0; index < operands.size(); index++) {
+      if (hasSignColumn(uses, operands.get(index), input)
+          || (call.operator().getName().equals("*")
+              && streamColumnNames(operands.get(index))
+                  .anyMatch(name -> !ColumnNames.isPrice(name) && !isQuantityName(name))
+              && !listFlags(uses, operands.get(1 - index), input).derived.isEmpty())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isQuantity(RecordFlag flag) {
+    return streamColumnNames(flag.expression()).anyMatch(IntegerCancellations::isQuantityName);
+  }
+
+  private static boolean isQuantityName(String name) {
+    return ColumnNames.isQuantity(name) || ColumnNames.isShareCount(name);
+  }
+
+  private static Stream<String> streamColumnNames(RecordExpression expression) {
+    return switch (expression) {
+      case RecordExpression.Column(String name, ValueType type) when type == ValueType.NUMBER ->
+          Stream.of(name);
+      case RecordExpression.Elementwise call ->
+          call.arguments().stream().flatMap(IntegerCancellations::streamColumnNames);
+      case RecordExpression.Previous join -> streamColumnNames(join.value());
+      case RecordExpression.AsOf join -> streamColumnNames(join.value());
+      default -> Stream.empty();
+    };
+  }
+
+  /** Returns {@code flag} for the records in which {@code value} is negative. */
+  static RecordFlag restrictToNegative(RecordFlag flag, RecordExpression value) {
+    var isNegative =
+        new RecordExpression.Elementwise(
+            OperatorCatalog.getDefinition("<"), List.of(value, new RecordExpression.Constant(0)));
+    return new RecordFlag(
+        new RecordExpression.Elementwise(
+            OperatorCatalog.getDefinition("if"),
+            List.of(isNegative, flag.expression(), new RecordExpression.Constant(Double.NaN))),
+        flag.columns());
   }
 
   static Flags listFlags(IntegerUses uses, RecordExpression expression, Input input) {
@@ -166,7 +224,7 @@ final class IntegerCancellations {
                         && !IntegerUses.isSmall(value)));
       }
       flags.cancelled.addAll(operands.get(index).cancelled);
-      if (effect != Effect.NONE) {
+      if (effect == Effect.CARRIED || effect == Effect.CANCELLED) {
         (effect == Effect.CARRIED ? flags.derived : flags.cancelled)
             .addAll(operands.get(index).derived);
       }

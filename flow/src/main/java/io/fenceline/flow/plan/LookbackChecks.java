@@ -10,6 +10,7 @@ import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.plan.IntegerCancellations.Effect;
 import io.fenceline.flow.plan.IntegerUses.RecordFlag;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +29,18 @@ import org.jspecify.annotations.Nullable;
  * read. Such failures are rare, so the cost must not grow with the flow.
  */
 final class LookbackChecks {
-  private record Source(Term flag, ErrorCode errorCode, String message) {
+  /** A source of {@code STATE} has no flag. It stands for the sources that its state keeps. */
+  private enum Kind {
+    QUANTITY,
+    STATE,
+    OTHER
+  }
+
+  private record Source(Term flag, ErrorCode errorCode, String message, Kind kind) {
+    Source(Term flag, ErrorCode errorCode, String message) {
+      this(flag, errorCode, message, Kind.OTHER);
+    }
+
     static Source ofIntegers(Term flag, String columns) {
       return new Source(
           flag,
@@ -50,7 +62,11 @@ final class LookbackChecks {
     }
 
     Source withFlag(Term newFlag) {
-      return new Source(newFlag, errorCode, message);
+      return new Source(newFlag, errorCode, message, kind);
+    }
+
+    Source withKind(Kind newKind) {
+      return new Source(flag, errorCode, message, newKind);
     }
   }
 
@@ -70,6 +86,11 @@ final class LookbackChecks {
   private final List<Ages> nodes = new ArrayList<>();
   private final Map<Integer, TermSigns> signsById = new HashMap<>();
   private final Map<Source, Integer> checkedAges = new LinkedHashMap<>();
+
+  /** The nodes whose derived values have a factor that the data can make negative. */
+  private final BitSet signedIds = new BitSet();
+
+  private final Map<Source, Map<Source, Integer>> agesByState = new LinkedHashMap<>();
 
   private LookbackChecks(Plan plan, IntegerUses integerUses, boolean checksCancellations) {
     this.plan = plan;
@@ -92,7 +113,14 @@ final class LookbackChecks {
   }
 
   private void deriveCheckedAges() {
-    plan.getNodes().forEach(node -> nodes.add(deriveAges(node, nodes.size())));
+    // A prior precedes its state, so each state that turns out to be derived needs another pass.
+    int stateCount;
+    do {
+      stateCount = agesByState.size();
+      nodes.clear();
+      checkedAges.clear();
+      plan.getNodes().forEach(node -> nodes.add(deriveAges(node, nodes.size())));
+    } while (agesByState.size() > stateCount);
     for (int id :
         Stream.concat(plan.getOutputs().stream().map(Output::node), plan.getRowKeyIds().stream())
             .toList()) {
@@ -100,6 +128,16 @@ final class LookbackChecks {
       addAges(checkedAges, nodes.get(id).exact, 0);
     }
     plan.getFilter().ifPresent(id -> addAges(checkedAges, nodes.get(id).exact, 0));
+    int sourceCount;
+    do {
+      sourceCount = checkedAges.size();
+      agesByState.forEach((state, ages) -> {
+        if (checkedAges.containsKey(state)) {
+          addAges(checkedAges, ages, 0);
+        }
+      });
+    } while (checkedAges.size() > sourceCount);
+    checkedAges.keySet().removeAll(agesByState.keySet());
   }
 
   private Plan buildPlan(Plan.Header header) {
@@ -123,7 +161,11 @@ final class LookbackChecks {
       }
       return ages;
     }
+    if (node instanceof Node.Prior(int stateIndex)) {
+      return getStateAges(stateIndex);
+    }
     var ages = new Ages();
+    signsById.put(id, deriveSigns(node, node.arguments()));
     if (node instanceof Node.Predict call) {
       ages.exact.put(createModelSource(call, plan.getTerm(id)), 0);
     }
@@ -142,26 +184,27 @@ final class LookbackChecks {
         case APPROXIMATE -> {}
       }
       if (!argument.derived.isEmpty()) {
-        IntPredicate isDerived = argumentId -> !nodes.get(argumentId).derived.isEmpty();
-        addDerivedAges(
-            ages,
-            IntegerCancellations.classifyArgument(plan, node, index, isDerived),
-            argument.derived,
-            reach);
+        addDerivedArgument(ages, id, index, reach);
       }
     }
-    signsById.put(id, deriveSigns(node, arguments));
     if (IntegerCancellations.isLinear(node) && getSigns(id).isMixed()) {
       addAges(ages.exact, ages.derived, 0);
+    } else if (IntegerCancellations.isLinear(node) && signedIds.get(arguments.getFirst())) {
+      int argumentId = arguments.getFirst();
+      Term isNegative = terms.apply("<", plan.getTerm(argumentId), terms.createConstant(0));
+      addAges(
+          ages.exact,
+          mapFlags(
+              nodes.get(argumentId).derived, flag -> terms.select(isNegative, flag, terms.none)),
+          reach);
     }
-    if (node instanceof Node.State) {
-      Map<Source, Integer> stepAges =
-          plan.getSchedule().getMaxBarsPerWindow() == 1
-              ? ages.exact
-              : mapFlags(
-                  ages.exact, flag -> terms.toFirstReleaseAtEachStep(flag, plan.getStartBar()));
-      addAges(checkedAges, stepAges, 0);
-      return new Ages();
+    if (node instanceof Node.State state) {
+      addAges(checkedAges, toStepAges(ages.exact), 0);
+      ages.derived.keySet().removeIf(source -> source.kind == Kind.QUANTITY);
+      if (!ages.derived.isEmpty()) {
+        agesByState.put(createStateSource(state.index()), toStepAges(ages.derived));
+      }
+      return getStateAges(state.index());
     }
     if (!(node instanceof Node.FirstRelease) && !node.countsSessions()) {
       return ages;
@@ -172,6 +215,53 @@ final class LookbackChecks {
         mapFlags(ages.unchanged, mapper),
         mapFlags(ages.derived, mapper),
         mapFlags(ages.exact, mapper));
+  }
+
+  private void addDerivedArgument(Ages ages, int id, int index, int reach) {
+    Node node = plan.getNodes().get(id);
+    List<Integer> arguments = node.arguments();
+    String name = node instanceof Node.Elementwise call ? call.operator().getName() : "";
+    Map<Source, Integer> derived = new LinkedHashMap<>(nodes.get(arguments.get(index)).derived);
+    if (name.equals("/")) {
+      // A quotient by the same column, such as a weighted mean, has lost that column's magnitude.
+      for (Source divisor : nodes.get(arguments.getLast()).derived.keySet()) {
+        derived.keySet().removeIf(source -> source.message.equals(divisor.message));
+      }
+    }
+    boolean isAccumulation =
+        name.equals("+") && !getSigns(id).isMixed() && arguments.stream().anyMatch(this::isState);
+    IntPredicate isDerived = other -> !isAccumulation && !nodes.get(other).derived.isEmpty();
+    Effect effect = IntegerCancellations.classifyArgument(plan, node, index, isDerived);
+    if (effect == Effect.SCALED) {
+      derived.keySet().removeIf(source -> source.kind == Kind.QUANTITY);
+    }
+    if (effect == Effect.SCALED ? !derived.isEmpty() : signedIds.get(arguments.get(index))) {
+      signedIds.set(id);
+    }
+    addDerivedAges(ages, effect, derived, reach);
+  }
+
+  private boolean isState(int id) {
+    return nodes.get(id).derived.keySet().stream().anyMatch(source -> source.kind == Kind.STATE);
+  }
+
+  private Source createStateSource(int stateIndex) {
+    return new Source(terms.none, ErrorCode.LIMIT_EXCEEDED, "state " + stateIndex, Kind.STATE);
+  }
+
+  private Ages getStateAges(int stateIndex) {
+    var ages = new Ages();
+    Source source = createStateSource(stateIndex);
+    if (agesByState.containsKey(source)) {
+      ages.derived.put(source, 0);
+    }
+    return ages;
+  }
+
+  private Map<Source, Integer> toStepAges(Map<Source, Integer> ages) {
+    return plan.getSchedule().getMaxBarsPerWindow() == 1
+        ? ages
+        : mapFlags(ages, flag -> terms.toFirstReleaseAtEachStep(flag, plan.getStartBar()));
   }
 
   private TermSigns deriveSigns(Node node, List<Integer> arguments) {
@@ -242,6 +332,15 @@ final class LookbackChecks {
     if (flags.signs().isMixed() && IntegerCancellations.isLinear(aggregate.operator())) {
       flags.derived().forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, where), 0));
     }
+    if (!flags.signs().isMixed()
+        && IntegerCancellations.hasSignColumn(integerUses, aggregate.value(), aggregate.input())) {
+      signedIds.set(id);
+      if (IntegerCancellations.isLinear(aggregate.operator())) {
+        flags.derived().stream()
+            .map(flag -> IntegerCancellations.restrictToNegative(flag, aggregate.value()))
+            .forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, where), 0));
+      }
+    }
     Effect effect = IntegerCancellations.classifyStatistic(aggregate.operator());
     if (effect == Effect.CARRIED) {
       signsById.put(id, flags.signs());
@@ -255,14 +354,15 @@ final class LookbackChecks {
           isResultTested
               ? Source.ofIntegers(terms.apply(FailureOperators.ROUNDED, term), flag.columns())
               : aggregateFlag(aggregate, flag, where);
-      addDerivedAges(ages, effect, Map.of(source, 0), 0);
+      Kind kind = IntegerCancellations.isQuantity(flag) ? Kind.QUANTITY : Kind.OTHER;
+      addDerivedAges(ages, effect, Map.of(source.withKind(kind), 0), 0);
     }
   }
 
   private static void addDerivedAges(
       Ages ages, Effect effect, Map<Source, Integer> derived, int reach) {
     switch (effect) {
-      case CARRIED -> addAges(ages.derived, derived, reach);
+      case CARRIED, SCALED -> addAges(ages.derived, derived, reach);
       case CANCELLED -> addAges(ages.exact, derived, reach);
       case NONE -> {}
     }
@@ -289,7 +389,11 @@ final class LookbackChecks {
             .add(terms.extend(source.flag, age, Scope.ALL)));
     Map<Source, Integer> mappedAges = new LinkedHashMap<>();
     flagsByCause.forEach((cause, flags) ->
-        mappedAges.put(cause.withFlag(mapper.apply(terms.merge(flags.stream()))), 0));
+        mappedAges.put(
+            cause.kind == Kind.STATE
+                ? cause
+                : cause.withFlag(mapper.apply(terms.merge(flags.stream()))),
+            0));
     return mappedAges;
   }
 

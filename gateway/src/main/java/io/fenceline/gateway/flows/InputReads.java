@@ -16,6 +16,7 @@ public final class InputReads {
   private final List<Input> dataInputs;
   private final Set<Input> aggregated = new HashSet<>();
   private final Set<Input> readAtCurrentBar = new HashSet<>();
+  private final Set<Input> requiredAtCurrentBar = new HashSet<>();
   private final Set<Input> released = new HashSet<>();
 
   public InputReads(BoundFlow flow) {
@@ -30,6 +31,7 @@ public final class InputReads {
     plan.getOutputs().forEach(output -> isCurrent[output.node()] = true);
     plan.getFilter().ifPresent(node -> isCurrent[node] = true);
     plan.getRowKeyIds().forEach(node -> isCurrent[node] = true);
+    boolean[] isRequired = isCurrent.clone();
     for (int id = isCurrent.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
       if (node instanceof Node.Release || (isCurrent[id] && !isLag(node))) {
@@ -38,7 +40,14 @@ public final class InputReads {
       if (node instanceof Node.Release || (isReleased[id] && !isLag(node))) {
         node.arguments().forEach(argument -> isReleased[argument] = true);
       }
+      if (isRequired[id]
+          && !(node instanceof Node.TimeSeries || node instanceof Node.AdjustmentFactor)) {
+        node.arguments().forEach(argument -> isRequired[argument] = true);
+      }
       if (node instanceof Node.Aggregate aggregate) {
+        if (isRequired[id] && aggregate.maxAge() == 0) {
+          requiredAtCurrentBar.add(aggregate.input());
+        }
         if (isReleased[id]) {
           aggregate.streamInputs().forEach(released::add);
         }
@@ -62,6 +71,11 @@ public final class InputReads {
   /** Returns whether an aggregate folds the input bar by bar, unlike {@code latest} and joins. */
   public boolean isAggregated(Input input) {
     return aggregated.contains(input);
+  }
+
+  /** Returns whether an output aggregates the input's last bar outside any time series. */
+  public boolean isRequiredAtCurrentBar(Input input) {
+    return requiredAtCurrentBar.contains(input);
   }
 
   /** Returns whether a state or {@code first_release} reads each bar of the input as it ends. */

@@ -59,10 +59,26 @@ final class DelayChecker {
     throwIfPresent(describeMissingDelay());
   }
 
-  /** As {@link #checkDefaultDelay()}, for the records of {@code windows}. */
-  void checkDefaultDelay(WindowRange windows) {
+  /**
+   * As {@link #checkDefaultDelay()}, for the records of {@code windows}. Also refuses a stated
+   * delay that most imported records miss. A stream has no such check, so neither has a run over
+   * its live dataset.
+   */
+  void checkRangeDelay(WindowRange windows) {
     throwIfPresent(
         describeMissingDelay(dataset -> sampleWindows(dataset, windows), false, _ -> false));
+    for (Input input : reads.listCurrentBarInputs()) {
+      if (schedule.getDelay() > 0
+          && reads.isRequiredAtCurrentBar(input)
+          && !flow.getDataset(input).isLive()) {
+        throwIfPresent(
+            sampleLateRecords(input, windows)
+                .describeShortDelay(input.name())
+                .map(problem ->
+                    problem
+                        + ". Raise the delay, list the timely keys in the input statement, or read the earlier records with latest(...) or ffill(...)"));
+      }
+    }
   }
 
   /**
@@ -190,6 +206,12 @@ final class DelayChecker {
 
   /** Describes the late records, unless they are few or {@code bars} accounts for them. */
   private Optional<String> describeLateRecords(Input input, WindowRange windows, LateBars bars) {
+    return sampleLateRecords(input, windows)
+        .describeRecords(
+            input.name(), (double) bars.getLateBarCount() / Math.max(1, bars.getBarCount()));
+  }
+
+  private LateRecords sampleLateRecords(Input input, WindowRange windows) {
     DatasetInfo dataset = flow.getDataset(input);
     List<String> keys = input.keys();
     List<Sample> samples =
@@ -197,9 +219,7 @@ final class DelayChecker {
             .filter(sample -> keys == null || Collections.binarySearch(keys, sample.key()) >= 0)
             .filter(sample -> reads.isReleased(input) || isInLastBar(sample))
             .toList();
-    return new LateRecords(schedule, samples)
-        .describeRecords(
-            input.name(), (double) bars.getLateBarCount() / Math.max(1, bars.getBarCount()));
+    return new LateRecords(schedule, samples);
   }
 
   private boolean isInLastBar(Sample sample) {

@@ -158,7 +158,7 @@ public final class InputChecker {
     }
     WindowResolver.checkWindowCount(windows.getWindowCount());
     if (!windows.isEmpty()) {
-      runCheck(() -> delays.checkDefaultDelay(windows));
+      runCheck(() -> delays.checkRangeDelay(windows));
       runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
       ModelRangeChecker.checkWindows(flow, windows);
       noteHindsight(windows);

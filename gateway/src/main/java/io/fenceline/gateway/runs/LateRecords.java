@@ -69,11 +69,8 @@ record LateRecords(Schedule schedule, List<Sample> samples) {
   Optional<String> describeRecords(String inputName, double knownFraction) {
     List<Sample> late = samples.stream().filter(this::isLate).toList();
     double fraction = (double) late.size() / samples.size();
-    if (fraction - knownFraction >= MIN_NOTED_FRACTION
-        && samples.stream().distinct().count() >= MIN_SAMPLE_COUNT) {
-      return Optional.of(
-          formatNote(
-              "About %d%% of the records".formatted(Math.round(100 * fraction)), inputName, late));
+    if (fraction - knownFraction >= MIN_NOTED_FRACTION && hasEnoughSamples()) {
+      return Optional.of(formatShare(fraction, inputName, late));
     }
     if (late.isEmpty() || knownFraction > 0.5) {
       return Optional.empty();
@@ -91,6 +88,29 @@ record LateRecords(Schedule schedule, List<Sample> samples) {
                 "The sampled records of key '%s'".formatted(ofKey.getFirst().key()),
                 inputName,
                 ofKey));
+  }
+
+  /** Returns the reason for a refusal if most records miss the delay by less than a bar. */
+  Optional<String> describeShortDelay(String inputName) {
+    List<Sample> nearMisses =
+        samples.stream()
+            .filter(sample ->
+                isLate(sample)
+                    && measureLateness(sample) - schedule.getDelay() < schedule.getBarDuration())
+            .toList();
+    return 2 * nearMisses.size() > samples.size() && hasEnoughSamples()
+        ? Optional.of(
+            formatShare((double) nearMisses.size() / samples.size(), inputName, nearMisses))
+        : Optional.empty();
+  }
+
+  private boolean hasEnoughSamples() {
+    return samples.stream().distinct().count() >= MIN_SAMPLE_COUNT;
+  }
+
+  private String formatShare(double fraction, String inputName, List<Sample> late) {
+    return formatNote(
+        "About %d%% of the records".formatted(Math.round(100 * fraction)), inputName, late);
   }
 
   /** The delay is that of the 90th percentile, so that a few stragglers do not set it. */

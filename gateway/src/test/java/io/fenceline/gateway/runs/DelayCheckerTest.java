@@ -81,6 +81,23 @@ class DelayCheckerTest {
   }
 
   @Test
+  void refusesADelayThatMostRecordsOfTheRangeMiss() {
+    var lastDays = new WindowRange(1_991, 2_000);
+    DelayChecker mostlyLate = createDailyChecker(19, "delay 5m", new AtomicInteger());
+
+    assertThatThrownBy(() -> mostlyLate.checkRangeDelay(lastDays))
+        .hasMessageContainingAll("About 95% of the records", "delay 1h", "latest(");
+    assertThatCode(
+            () -> {
+              mostlyLate.checkRangeDelay(new WindowRange(1, 2_000));
+              createDailyChecker(19, "delay 1h", new AtomicInteger()).checkRangeDelay(lastDays);
+              createDailyChecker(19, "delay 0s", new AtomicInteger()).checkRangeDelay(lastDays);
+              createDailyChecker(5, "delay 5m", new AtomicInteger()).checkRangeDelay(lastDays);
+            })
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void readsNoSegmentAgainForARangeOfTimelyRecords() {
     var readCount = new AtomicInteger();
 
@@ -88,8 +105,16 @@ class DelayCheckerTest {
     assertThat(readCount).hasValue(0);
   }
 
-  /** Of 20 keys, {@code lateKeyCount} come an hour late in the last 10 of 2,000 days. */
   private static List<String> describeLastDays(int lateKeyCount, AtomicInteger readCount) {
+    DelayChecker checker = createDailyChecker(lateKeyCount, "delay 5m", readCount);
+    checker.describeLateBars(new WindowRange(1, 2_000));
+    readCount.set(0);
+    return checker.describeLateBars(new WindowRange(1_991, 2_000));
+  }
+
+  /** Of 20 keys, {@code lateKeyCount} come an hour late in the last 10 of 2,000 days. */
+  private static DelayChecker createDailyChecker(
+      int lateKeyCount, String delay, AtomicInteger readCount) {
     var batches = new ArrayList<RecordBatchBuilder>();
     for (int day = 1; day <= 2_000; day++) {
       if (day % 100 == 1) {
@@ -100,11 +125,8 @@ class DelayCheckerTest {
         batches.getLast().addRow("K" + key, day * DAY, 0, day * DAY + lag, false);
       }
     }
-    String text = "input trades\nbar 1d\ndelay 5m\noutput n = sum(trades.size)";
-    DelayChecker checker = createChecker(batches, false, text, readCount);
-    checker.describeLateBars(new WindowRange(1, 2_000));
-    readCount.set(0);
-    return checker.describeLateBars(new WindowRange(1_991, 2_000));
+    String text = "input trades\nbar 1d\n" + delay + "\noutput n = sum(trades.size)";
+    return createChecker(batches, false, text, readCount);
   }
 
   private static Optional<String> checkStreamOfRareKey(int laggingSecondCount) {
