@@ -30,21 +30,23 @@ final class AvroFields {
   private final io.fenceline.core.record.Schema datasetSchema;
   private final ReadOptions options;
   private final Map<String, String> pathsByAlias;
+  private final Set<String> omittedPaths;
   private final IdentityHashMap<Schema, Map<String, List<String>>> namesBySchema =
       new IdentityHashMap<>();
   private final Set<String> binaryPaths = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
 
-  /** {@code pathsByAlias} is the {@link #getPathsByAlias} of the source's earlier records. */
+  /** {@code checkpoint} has the aliases and omitted fields of the source's earlier records. */
   AvroFields(
       String recordName,
       io.fenceline.core.record.Schema datasetSchema,
       ReadOptions options,
-      Map<String, String> pathsByAlias) {
+      KafkaCheckpoint checkpoint) {
     this.datasetSchema = datasetSchema;
     this.recordName = recordName;
     this.options = options;
-    this.pathsByAlias = new TreeMap<>(pathsByAlias);
+    pathsByAlias = new TreeMap<>(checkpoint.fieldAliases());
+    omittedPaths = new HashSet<>(checkpoint.omittedFields());
   }
 
   static String appendName(String path, String name) {
@@ -54,6 +56,11 @@ final class AvroFields {
   /** Returns the path of the field that declares each alias. */
   Map<String, String> getPathsByAlias() {
     return pathsByAlias;
+  }
+
+  /** Returns the fields that {@code --columns} left out of records that lacked a stated field. */
+  Set<String> getOmittedPaths() {
+    return omittedPaths;
   }
 
   List<String> getNotes() {
@@ -122,7 +129,20 @@ final class AvroFields {
     for (int index = 0; !pathsByAlias.isEmpty() && index < names.size(); index++) {
       names.set(index, resolveName(path, names.get(index), names));
     }
+    addOmittedPaths(path, names);
     return names;
+  }
+
+  /** A later schema can reveal that one of these fields is the absent one under its former name. */
+  private void addOmittedPaths(String parentPath, List<String> names) {
+    List<String> paths = names.stream().map(name -> appendName(parentPath, name)).toList();
+    boolean lacksStatedField =
+        ColumnNames.listStatedNames(options)
+            .filter(stated -> parentPath.isEmpty() || hasPath(Stream.of(stated), parentPath))
+            .anyMatch(stated -> paths.stream().noneMatch(path -> hasPath(Stream.of(stated), path)));
+    if (lacksStatedField && !options.columns().isEmpty()) {
+      paths.stream().filter(path -> !isKnown(path)).forEach(omittedPaths::add);
+    }
   }
 
   private String resolveName(String parentPath, String name, List<String> usedNames) {
@@ -133,10 +153,14 @@ final class AvroFields {
             ? List.of()
             : equivalentPaths.stream().filter(this::isKnown).toList();
     checkSingleColumn(knownPaths);
-    if (knownPaths.isEmpty() || knownPaths.getFirst().equals(path)) {
+    if (knownPaths.isEmpty()) {
       return name;
     }
     String otherPath = knownPaths.getFirst();
+    checkOmittedPaths(otherPath, equivalentPaths);
+    if (otherPath.equals(path)) {
+      return name;
+    }
     String otherName = otherPath.substring(path.length() - name.length());
     if (usedNames.contains(otherName)) {
       throw new FencelineException(
@@ -146,6 +170,24 @@ final class AvroFields {
     }
     notes.add("Field '%s' is read as '%s', because of an alias".formatted(path, otherPath));
     return otherName;
+  }
+
+  /** Refuses a field whose values the stored records have lost under another of its names. */
+  private void checkOmittedPaths(String knownPath, List<String> equivalentPaths) {
+    for (String path : equivalentPaths) {
+      if (omittedPaths.contains(path) && !isKnown(path)) {
+        String columnName = getColumnName(knownPath);
+        throw new FencelineException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "%s: an alias makes '%s' another name of field '%s', but --columns has left '%2$s' out of stored records, which so lack its values. Read the topic into a new dataset with '%s' in place of '%s', or continue without those values by naming '%4$s' in both --columns and --type"
+                .formatted(
+                    recordName,
+                    path,
+                    knownPath,
+                    path + columnName.substring(Math.min(knownPath.length(), columnName.length())),
+                    columnName));
+      }
+    }
   }
 
   /** Refuses names of one field that have several columns or roles, unless --type has one. */

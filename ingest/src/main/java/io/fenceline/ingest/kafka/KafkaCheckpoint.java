@@ -34,6 +34,7 @@ import tools.jackson.databind.JsonNode;
  * @param lastRecords the last record read from each partition, only if the topic has no id
  * @param notes the first notes on stored records, such as that a field has another column's name
  * @param fieldAliases the path of the Avro field that declares each alias
+ * @param omittedFields the Avro fields that were left out of records that lacked a selected one
  * @param acceptedGapEnds the offset of each partition below which compaction does not stop the
  *     source
  * @param compaction null unless the topic is compacted, or was while it had unread offsets
@@ -48,6 +49,7 @@ record KafkaCheckpoint(
     Map<String, RecordFingerprint> lastRecords,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> fieldAliases,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> omittedFields,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> acceptedGapEnds,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Compaction compaction) {
   private static final int FORMAT_VERSION = 2;
@@ -96,8 +98,8 @@ record KafkaCheckpoint(
         .entrySet()
         .removeIf(end -> end.getValue() <= offsets.getOrDefault(end.getKey(), 0L));
     acceptedGapEnds = sortEntries(pendingEnds);
-    seenFields =
-        Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(seenFields, Set.of())));
+    seenFields = sortNames(seenFields);
+    omittedFields = sortNames(omittedFields);
   }
 
   static KafkaCheckpoint parseJson(@Nullable String json) {
@@ -112,6 +114,7 @@ record KafkaCheckpoint(
             Map.of(),
             List.of(),
             Map.of(),
+            Set.of(),
             Map.of(),
             null)
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
@@ -240,17 +243,17 @@ record KafkaCheckpoint(
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
-    return withFields(names, fieldAliases);
-  }
-
-  /** Adds the seen {@code names}, and replaces the aliases. */
-  KafkaCheckpoint withFields(Collection<String> names, Map<String, String> aliases) {
     var fields = new TreeSet<>(seenFields);
     fields.addAll(names);
-    return copyWith(copy -> {
-      copy.seenFields = fields;
-      copy.fieldAliases = aliases;
-    });
+    return copyWith(copy -> copy.seenFields = fields);
+  }
+
+  KafkaCheckpoint withAliases(Map<String, String> aliases) {
+    return copyWith(copy -> copy.fieldAliases = aliases);
+  }
+
+  KafkaCheckpoint withOmittedFields(Set<String> paths) {
+    return copyWith(copy -> copy.omittedFields = paths);
   }
 
   KafkaCheckpoint withNotes(List<String> addedNotes) {
@@ -275,6 +278,7 @@ record KafkaCheckpoint(
         copy.lastRecords,
         copy.notes,
         copy.fieldAliases,
+        copy.omittedFields,
         copy.acceptedGapEnds,
         copy.compaction);
   }
@@ -289,8 +293,13 @@ record KafkaCheckpoint(
     Map<String, RecordFingerprint> lastRecords = lastRecords();
     List<String> notes = notes();
     Map<String, String> fieldAliases = fieldAliases();
+    Set<String> omittedFields = omittedFields();
     Map<String, Long> acceptedGapEnds = acceptedGapEnds();
     @Nullable Compaction compaction = compaction();
+  }
+
+  private static Set<String> sortNames(@Nullable Set<String> names) {
+    return Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(names, Set.of())));
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */

@@ -51,13 +51,17 @@ final class KafkaRecordDecoder {
    * Rows, and what the checkpoint keeps of their records.
    *
    * @param presentNames the selected fields that at least one of the records has
-   * @param pathsByAlias that of {@link AvroFields}
    */
   record DecodedRecords(
-      RecordBatch batch,
-      List<String> presentNames,
-      Map<String, String> pathsByAlias,
-      List<String> notes) {}
+      RecordBatch batch, List<String> presentNames, AvroFields avroFields, List<String> notes) {
+    KafkaCheckpoint updateCheckpoint(KafkaCheckpoint checkpoint) {
+      return checkpoint
+          .withSeenFields(presentNames)
+          .withAliases(avroFields.getPathsByAlias())
+          .withOmittedFields(avroFields.getOmittedPaths())
+          .withNotes(notes);
+    }
+  }
 
   KafkaRecordDecoder(KafkaSource source) {
     // A record's JSON is UTF-8, whatever the files of the source's specification are.
@@ -79,7 +83,7 @@ final class KafkaRecordDecoder {
     String name = describeRecord(records.getFirst());
     try {
       Map<String, Integer> countsByField = new HashMap<>();
-      var avroFields = new AvroFields(name, schema, options, checkpoint.fieldAliases());
+      var avroFields = new AvroFields(name, schema, options, checkpoint);
       List<Message> messages = new ArrayList<>();
       for (ConsumerRecord<byte[], byte[]> record : records) {
         Message message =
@@ -116,7 +120,7 @@ final class KafkaRecordDecoder {
                   .columns()
                   .containsAll(SourceMetadata.getValueSchema(batch.schema()).columns())
           ? Optional.of(
-              new DecodedRecords(batch, presentNames, avroFields.getPathsByAlias(), notes))
+              new DecodedRecords(batch, presentNames, avroFields, notes))
           : Optional.empty();
     } catch (FencelineException e) {
       if (isSingle) {
@@ -124,6 +128,29 @@ final class KafkaRecordDecoder {
       }
       return Optional.empty();
     }
+  }
+
+  /** Tells whether the options name an optional field that no stored record has had. */
+  boolean hasUnseenFields(KafkaCheckpoint checkpoint) {
+    return !optionalFields.listAbsentNames(checkpoint.seenFields()).isEmpty();
+  }
+
+  /** Adds the aliases in the schemas of {@code records}, which need not be valid. */
+  KafkaCheckpoint addAliases(
+      Iterable<ConsumerRecord<byte[], byte[]>> records, KafkaCheckpoint checkpoint) {
+    var avroFields = new AvroFields("", Schema.of(), options, checkpoint);
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      try {
+        if (record.value() != null) {
+          var _ = valueReader.readMessage("", record.value(), true, avroFields);
+        }
+      } catch (SchemaRegistryClient.OutageException e) {
+        throw e;
+      } catch (FencelineException _) {
+        // The source reports this error when it reaches the record.
+      }
+    }
+    return checkpoint.withAliases(avroFields.getPathsByAlias());
   }
 
   private RecordBatch decodeMessages(

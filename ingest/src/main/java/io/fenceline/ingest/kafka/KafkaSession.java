@@ -19,6 +19,7 @@ import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ProducerInfo;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,7 @@ final class KafkaSession {
   /** Ahead of {@code position} only by offsets that gave no rows. */
   private KafkaCheckpoint checkpoint;
 
-  private @Nullable List<String> reportedPartitionNames;
+  private @Nullable String reportedError;
 
   KafkaSession(
       IngestContext context,
@@ -85,6 +86,12 @@ final class KafkaSession {
     try (var connection = new TopicConnection(source);
         var reader = new TopicReader(source, connection, sourceCount)) {
       assignPartitions(reader);
+      if (source.schemaRegistry() != null && decoder.hasUnseenFields(checkpoint)) {
+        // The options can have a field's newest name, which older records need an alias to find.
+        reader.readNewestRecords(
+            checkpoint, records -> checkpoint = decoder.addAliases(records, checkpoint));
+      }
+      var transactions = new OpenTransactionCheck(connection);
       while (!isStopped.getAsBoolean()) {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < RENEWAL_INTERVAL_NANOS
@@ -93,11 +100,13 @@ final class KafkaSession {
           appendPoll(reader.pollRecords(checkpoint));
           Futures.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - pollNanos));
         }
-        // Renewing only while the brokers answer makes results report an outage as silence.
-
+        // Renewing only while records can arrive makes results report an outage as silence.
         List<String> unavailableNames = assignPartitions(reader);
-        renewLease();
-        reportUnavailablePartitions(unavailableNames);
+        transactions.updateOffsets();
+        if (!transactions.hasOpenTransaction()) {
+          renewLease();
+        }
+        reportPartitionErrors(unavailableNames, transactions.describeBlockedPartitions());
       }
     } catch (DiscontinuityException e) {
       LOGGER.warn("Kafka source {} stopped: {}", source.name(), e.getDescription());
@@ -116,19 +125,22 @@ final class KafkaSession {
     return assignment.unavailablePartitionNames();
   }
 
-  private void reportUnavailablePartitions(List<String> names) {
-    if (names.equals(reportedPartitionNames)) {
+  private void reportPartitionErrors(List<String> unavailableNames, Optional<String> blockage) {
+    List<String> reasons = new ArrayList<>();
+    if (!unavailableNames.isEmpty()) {
+      reasons.add("No leader is available for " + String.join(", ", unavailableNames));
+    }
+    blockage.ifPresent(reasons::add);
+    String error = String.join(". ", reasons);
+    if (error.equals(reportedError)) {
       return;
     }
-    if (names.isEmpty()) {
+    if (error.isEmpty()) {
       registry.clearError(source);
     } else {
-      registry.recordError(
-          source,
-          "No leader is available for %s. The other partitions are being read"
-              .formatted(String.join(", ", names)));
+      registry.recordError(source, error + ". The other partitions are being read");
     }
-    reportedPartitionNames = names;
+    reportedError = error;
   }
 
   /** A poll's next offsets also pass transaction markers and aborted records. */
@@ -230,8 +242,7 @@ final class KafkaSession {
               dataset.schema(),
               new CheckedCommit(revisionChecks, dataset, false, source.absentAsNull()),
               keys),
-          next.withFields(decoded.get().presentNames(), decoded.get().pathsByAlias())
-              .withNotes(decoded.get().notes()));
+          decoded.get().updateCheckpoint(next));
     } else {
       return false;
     }

@@ -32,6 +32,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -110,6 +111,11 @@ class TopicConnection implements AutoCloseable {
     return listOffsets(partitions, OffsetSpec.latest());
   }
 
+  /** As {@link #listEndOffsets}, but a partition ends where its first open transaction starts. */
+  Map<TopicPartition, Long> listStableOffsets(Collection<TopicPartition> partitions) {
+    return listOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+  }
+
   /** Returns the first offsets with a timestamp from {@code time} on, or -1 where none has. */
   Map<TopicPartition, Long> listFirstOffsets(Collection<TopicPartition> partitions, Instant time) {
     Map<TopicPartition, Long> offsets =
@@ -155,10 +161,15 @@ class TopicConnection implements AutoCloseable {
 
   private Map<TopicPartition, Long> listOffsets(
       Collection<TopicPartition> partitions, OffsetSpec spec) {
+    return listOffsets(partitions, spec, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private Map<TopicPartition, Long> listOffsets(
+      Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolationLevel) {
     ListOffsetsResult result =
         admin.listOffsets(
             partitions.stream().collect(Collectors.toMap(Function.identity(), _ -> spec)),
-            new ListOffsetsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS));
+            new ListOffsetsOptions(isolationLevel).timeoutMs(METADATA_TIMEOUT_MILLIS));
     Map<TopicPartition, Long> offsets = new HashMap<>();
     for (TopicPartition partition : partitions) {
       try {

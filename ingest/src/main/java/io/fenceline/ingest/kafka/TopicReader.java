@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +40,8 @@ final class TopicReader implements AutoCloseable {
   static final long TARGET_POLL_BYTE_COUNT = 8 << 20;
 
   private static final int TARGET_POLL_RECORD_COUNT = 20_000;
+  private static final int NEWEST_OFFSET_COUNT = 100;
+  private static final Duration NEWEST_RECORDS_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
   /**
@@ -158,6 +161,47 @@ final class TopicReader implements AutoCloseable {
       compactionCheck.checkPoll(checkpoint, poll);
     }
     return poll;
+  }
+
+  /**
+   * Passes the last few records of each partition that follow {@code checkpoint} to {@code action},
+   * as far as the brokers return them in time. The positions of {@link #pollRecords} stay.
+   */
+  void readNewestRecords(
+      KafkaCheckpoint checkpoint, Consumer<ConsumerRecords<byte[], byte[]>> action) {
+    Map<TopicPartition, Long> endOffsets =
+        connection.listStableOffsets(connection.describeTopic().ledPartitions());
+    Map<TopicPartition, Long> startOffsets = new HashMap<>();
+    endOffsets.forEach((partition, end) ->
+        checkpoint
+            .findPosition(partition)
+            .filter(position -> position.offset() < end)
+            .ifPresent(position ->
+                startOffsets.put(
+                    partition, Math.max(position.offset(), end - NEWEST_OFFSET_COUNT))));
+    try (var reader = connection.createConsumer(getPollByteCount())) {
+      reader.assign(startOffsets.keySet());
+      startOffsets.forEach(reader::seek);
+      long startNanos = System.nanoTime();
+      while (!startOffsets.isEmpty()
+          && System.nanoTime() - startNanos < NEWEST_RECORDS_TIMEOUT.toNanos()) {
+        try {
+          ConsumerRecords<byte[], byte[]> records = reader.poll(POLL_TIMEOUT);
+          action.accept(records);
+          records
+              .nextOffsets()
+              .forEach((partition, next) -> {
+                if (next.offset() >= endOffsets.getOrDefault(partition, 0L)) {
+                  startOffsets.remove(partition);
+                }
+              });
+        } catch (OffsetOutOfRangeException e) {
+          // The next call of pollRecords reports the lost offsets.
+          startOffsets.keySet().removeAll(e.partitions());
+        }
+        reader.assign(startOffsets.keySet());
+      }
+    }
   }
 
   static long countBytes(Iterable<ConsumerRecord<byte[], byte[]>> records) {

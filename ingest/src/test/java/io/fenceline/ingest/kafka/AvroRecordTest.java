@@ -95,16 +95,36 @@ class AvroRecordTest {
         .containsExactly(1.0, null);
   }
 
-  /** Expected to fail: journal/bugs/bug-avro-columns-drops-values-before-rename.md. */
   @Test
-  void newNameInColumnsStillLosesTheValuesBeforeItsRename() throws IOException {
+  void refusesALateAliasOfAFieldThatStoredRecordsHaveLeftOut() throws IOException {
+    String renamed = "{'name':'price','type':'double','aliases':['px']}";
     var topic =
         new TopicFixture("'columns':['price']", PRICES)
-            .sendAvro("{'name':'px','type':'double'}", List.of(1.0))
-            .sendAvro("{'name':'price','type':'double','aliases':['px']}", List.of(2.0));
+            .sendAvro("{'name':'px','type':'double'}", List.of(1.0));
 
-    assertThatThrownBy(() -> assertThat(topic.listValues("price")).containsExactly(1.0, 2.0))
-        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> topic.sendAvro(renamed, List.of(2.0)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SCHEMA_MISMATCH)
+        .hasMessageContainingAll("'price'", "'px'", "--columns");
+    topic.sendValues(
+        topic
+            .createSource()
+            .withAvroSchema(TopicFixture.createSchema(renamed))
+            .withOptions(
+                ReadOptions.fromJson(
+                    "{\"columns\":[\"price\",\"px\"],\"types\":{\"px\":\"float64\"}}")),
+        List.of(TopicFixture.encodeRecord(renamed, 1, 2.0)));
+    assertThat(topic.listValues("price")).containsExactly(null, 2.0);
+  }
+
+  @Test
+  void acceptsTheRenameOfAFieldThatIsNotSelected() throws IOException {
+    var topic =
+        new TopicFixture("'columns':['price']", PRICES)
+            .sendAvro("{'name':'qty','type':'double'}", List.of(1.0))
+            .sendAvro("{'name':'size','type':'double','aliases':['qty']}", List.of(2.0))
+            .sendAvro(PRICE, List.of(3.0));
+
+    assertThat(topic.listValues("price")).containsExactly(null, null, 3.0);
   }
 
   @Test

@@ -114,9 +114,6 @@ public final class TopicFixture {
     schema = new Schema(List.copyOf(columns.values()));
     checkpoint =
         KafkaCheckpoint.parseJson(
-            Codec.toJson(
-                checkpoint
-                    .withFields(decoded.presentNames(), decoded.pathsByAlias())
-                    .withNotes(decoded.notes())));
+            Codec.toJson(decoded.updateCheckpoint(checkpoint)));
   }
 }

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.ByteArrayOutputStream;
@@ -153,6 +155,67 @@ class KafkaIT {
         .containsExactly("", "", "\"+12\"");
     assertThat(Recordings.exportColumn(cluster, "avro", "event_time"))
         .containsOnly("2023-11-14T22:13:20Z");
+  }
+
+  @Test
+  void readsTheRecordsBeforeARenameIntoTheSelectedNewName() throws IOException {
+    Schema first = createTradeSchema(",{'name':'qty','type':'double'}");
+    Schema second = createTradeSchema(",{'name':'size','type':'double','aliases':['qty']}");
+    sendValues(
+        "aliased",
+        addPrefix(1, encodeTrade(first, 1, 1.5, 100.0)),
+        addPrefix(2, encodeTrade(second, 2, 2.5, 200.0)));
+    HttpServer registry =
+        startRegistry(
+            Map.of(
+                "/schemas/ids/1", Map.of("schema", first.toString()),
+                "/schemas/ids/2", Map.of("schema", second.toString())));
+    try {
+      addSource(
+          "aliased",
+          "--columns=price,size",
+          "--schema-registry=http://localhost:" + registry.getAddress().getPort());
+      Recordings.waitUntil(() -> getStatus("aliased").nextOffsets().containsValue(2L));
+    } finally {
+      registry.stop(0);
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "aliased", "size")).containsExactly("100", "200");
+  }
+
+  @Test
+  void reportsAnOpenTransactionThatBlocksAPartitionUntilItEnds() {
+    sendRecord("blocked", 0, formatRecord(1));
+    var serializer = new StringSerializer();
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            broker.getAddress(),
+            "transactional.id",
+            "other",
+            "transaction.timeout.ms",
+            900_000);
+    try (var other = new KafkaProducer<>(config, serializer, serializer)) {
+      other.initTransactions();
+      other.beginTransaction();
+      Futures.await(other.send(new ProducerRecord<>("blocked", 0, null, formatRecord(2))));
+      sendRecord("blocked", 0, formatRecord(3));
+      addSource("blocked");
+
+      Recordings.waitUntil(() ->
+          String.valueOf(getStatus("blocked").error())
+              .contains("open transaction blocks blocked-0 at offset 1"));
+      var catalog = new CatalogClient(cluster.getContext());
+      var datasetId = catalog.call(new CatalogQuery.GetDataset("blocked")).datasetId();
+      Recordings.waitUntil(
+          () -> catalog.getManifest(datasetId).silentProducerIds().contains("kafka-blocked"));
+      other.abortTransaction();
+    }
+
+    Recordings.waitUntil(() ->
+        getStatus("blocked").error() == null
+            && getStatus("blocked").nextOffsets().containsValue(4L));
+    assertThat(Recordings.exportColumn(cluster, "blocked", "record_id")).containsExactly("1", "3");
   }
 
   @Test
