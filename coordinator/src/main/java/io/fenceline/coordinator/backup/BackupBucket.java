@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.cluster.blob.ConditionalWrites;
 import io.fenceline.cluster.blob.ObjectStorage;
 import io.fenceline.cluster.blob.ObjectStorage.Revision;
 import io.fenceline.core.Codec;
@@ -149,7 +150,10 @@ public final class BackupBucket extends BackupRepository {
         new BucketHead(
             BackupSummary.FORMAT_VERSION, writerId, head.epoch() + 1, false, head.backup());
     Revision ownRevision = replaceHead(revision, ownHead);
-    hasWritten = true;
+    if (!hasWritten) {
+      hasWritten = true;
+      ConditionalWrites.checkConditions(objects.storage(), BucketHead.KEY, ownRevision.text());
+    }
     try {
       return new BucketSession(this, objects, ownHead, ownRevision, earlier, maxLogCount);
     } finally {

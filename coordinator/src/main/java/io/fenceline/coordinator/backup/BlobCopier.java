@@ -21,12 +21,13 @@ import java.util.stream.Gatherers;
 /** Copies blobs from the stores into a backup's packs. Not thread-safe. */
 record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, LostBlobs lost) {
   private static final int CONCURRENT_BATCH_COUNT = 4;
+  private static final int CONCURRENT_BLOB_COUNT = 16;
 
   /**
    * Marks each of one group's blobs as used once, and fetches those that the backup lacks.
    *
    * @return the blobs that it has skipped, because they are retired and deleted. A committed blob
-   *     that every store lacks is added to {@code lost} instead
+   *     that no store has intact is added to {@code lost} instead
    */
   List<BlobRef> copyBlobs(List<BlobRef> references) throws IOException {
     List<BlobRef> missing = new ArrayList<>();
@@ -89,7 +90,8 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, Los
       batch.forEach(blob -> blobContents.put(blob, contents.next()));
       return blobContents;
     } catch (FencelineException e) {
-      if (!e.getErrorCode().isMissingBlob()) {
+      boolean isCorrupt = e.getErrorCode() == ErrorCode.CORRUPT_DATA;
+      if (!e.getErrorCode().isMissingBlob() && !isCorrupt) {
         throw e;
       }
       List<BlobRef> committed =
@@ -102,22 +104,26 @@ record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored, Los
       if (committed.size() < batch.size()) {
         return committed.isEmpty() ? Map.of() : readBlobs(committed);
       }
-      if (e.getErrorCode() != ErrorCode.BLOB_NOT_FOUND) {
+      if (e.getErrorCode() != ErrorCode.BLOB_NOT_FOUND && !isCorrupt) {
         throw e;
       }
       return readIntactBlobs(batch);
     }
   }
 
-  /** Bisects a batch of committed blobs of which every store lacks at least one. */
+  /**
+   * Reads each of a batch of committed blobs, of which at least one has no intact copy. A read of a
+   * damaged object takes seconds to fail, and an object has up to a thousand blobs.
+   */
   private Map<BlobRef, byte[]> readIntactBlobs(List<BlobRef> batch) {
     if (batch.size() == 1) {
       lost.addBlob(batch.getFirst());
       return Map.of();
     }
-    Map<BlobRef, byte[]> blobContents =
-        new LinkedHashMap<>(readBlobs(batch.subList(0, batch.size() / 2)));
-    blobContents.putAll(readBlobs(batch.subList(batch.size() / 2, batch.size())));
+    Map<BlobRef, byte[]> blobContents = new LinkedHashMap<>();
+    batch.stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_BLOB_COUNT, blob -> readBlobs(List.of(blob))))
+        .forEachOrdered(blobContents::putAll);
     return blobContents;
   }
 }

@@ -93,6 +93,7 @@ final class ObjectStoreOptions {
     if (hasBucket && !Objects.equals(settings.endpoint(), current.endpoint())) {
       EndpointCheck.checkChange(current, settings);
     }
+    ObjectTier.checkConditionalWrites(settings);
     return settings;
   }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
+import io.fenceline.cluster.blob.ConditionalWrites;
 import io.fenceline.cluster.blob.ObjectStorage;
+import java.util.UUID;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -95,6 +97,24 @@ public final class ObjectTier implements AutoCloseable {
           ErrorCode.INVALID_ARGUMENT,
           e.getMessage()
               + ". Check that the bucket exists, and its endpoint, region and credentials");
+    }
+  }
+
+  /** Fails with {@code INVALID_ARGUMENT} if the bucket accepts a write whose condition is false. */
+  public static void checkConditionalWrites(TierSettings settings) {
+    String key = "probe-" + UUID.randomUUID();
+    try (var bucket = new Bucket(settings, new NodeMetrics())) {
+      bucket.replaceRevision(key, null, key);
+      try {
+        ConditionalWrites.checkConditions(bucket, key, key);
+      } finally {
+        bucket.deleteObject(key);
+      }
+    } catch (FencelineException e) {
+      // A bucket that takes no write, as at its quota, must still serve a restored cluster.
+      if (e.getErrorCode() == ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.raft.storage.RaftDirectory;
+import io.fenceline.testing.bucket.TestBucket;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.transport.Address;
@@ -130,6 +131,42 @@ class BackupReportingIT {
 
         await().atMost(TIMEOUT).until(() -> followed.readSummary().lostBlobCount() == 0);
         assertThat(followed.readSummary().blobCount()).isOne();
+      } finally {
+        follower.interrupt();
+        follower.join();
+      }
+    }
+  }
+
+  @Test
+  void followerContinuesPastABlobWhoseOnlyCopyIsCorrupt(@TempDir Path directory) throws Exception {
+    var followed = new BackupDirectory(directory.resolve("followed"));
+    try (TestBucket bucket = TestBucket.start();
+        var tier =
+            TieredCluster.start(createCluster().create(), bucket, "corrupt", Duration.ofSeconds(1))) {
+      NodeContext context = tier.cluster().getContext();
+      importRow(tier.cluster(), "moved", 1);
+      tier.awaitAllMoved();
+      String key = tier.listObjects().keySet().stream().findFirst().orElseThrow();
+      byte[] content = bucket.readObject(key);
+      bucket.writeObject(key, new byte[content.length]);
+
+      long fullTime = new BackupWriter(context, followed).writeBackup(false, true).startTime();
+      Thread follower = startFollower(context, followed);
+      try {
+        // The follower asks for the blob again between two rounds.
+        long roundTime =
+            await()
+                .atMost(TIMEOUT)
+                .until(() -> followed.readSummary().startTime(), time -> time > fullTime);
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> !follower.isAlive() || followed.readSummary().startTime() > roundTime);
+        assertThat(follower.isAlive()).isTrue();
+        assertThat(followed.readSummary().lostBlobCount()).isOne();
+        bucket.writeObject(key, content);
+
+        await().atMost(TIMEOUT).until(() -> followed.readSummary().lostBlobCount() == 0);
       } finally {
         follower.interrupt();
         follower.join();
