@@ -87,9 +87,11 @@ public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
 
   /** A Kafka source keeps no specification, so it cannot check its records as a file's. */
   public void checkKafkaSource() {
-    if (source != null
-        && new SpecPremises(options, ReadOptions.createDefault(), source.layout())
-            .needsGroupingCheck(null)) {
+    if (source == null) {
+      return;
+    }
+    var premises = new SpecPremises(options, ReadOptions.createDefault(), source.layout());
+    if (premises.needsGroupingCheck(null) && premises.hasAmbiguousGrouping()) {
       throw createError(
           "The specification '%s' has a --thousands-separator for delimited files, which can be the decimal separator in a record's strings. Instead of --spec, pass those of its flags that apply to the topic: %s"
               .formatted(source.name(), source.flags()));

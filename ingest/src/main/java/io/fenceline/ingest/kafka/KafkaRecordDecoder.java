@@ -119,8 +119,7 @@ final class KafkaRecordDecoder {
               || schema
                   .columns()
                   .containsAll(SourceMetadata.getValueSchema(batch.schema()).columns())
-          ? Optional.of(
-              new DecodedRecords(batch, presentNames, avroFields, notes))
+          ? Optional.of(new DecodedRecords(batch, presentNames, avroFields, notes))
           : Optional.empty();
     } catch (FencelineException e) {
       if (isSingle) {

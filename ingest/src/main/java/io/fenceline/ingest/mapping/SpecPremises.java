@@ -39,7 +39,8 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
   private static final Pattern AMBIGUOUS_NUMBER = compileAmount("(?!0++[.,])\\d{1,3}[.,]\\d{3}");
 
   private static final Pattern GROUPING_POINT =
-      compileAmount("\\d{1,3}(\\.\\d{3}){2,8}|[\\d.]++,\\d++");
+      compileAmount(
+          "\\d{1,3}((\\.\\d{3}){2,8}|(['\\u2019\\h]\\d{3}){1,8})|\\d[\\d.'\\u2019\\h]*+,\\d++");
   private static final Pattern GROUPING_COMMA =
       compileAmount("\\d{1,3}(,\\d{3}){2,8}|[\\d,]++\\.\\d++");
 
@@ -131,23 +132,28 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
 
   /**
    * Tells whether the source has changed to {@code delimiter}, or to a format without one, and its
-   * stored thousands separator is the decimal separator of another locale.
+   * stored number format has a separator with the other meaning in another locale.
    */
   public boolean needsGroupingCheck(@Nullable String delimiter) {
     return layout != null
         && !Objects.equals(delimiter, layout.delimiter())
         && !given.decimalComma()
         && given.thousandsSeparator() == null
-        && (".".equals(options.thousandsSeparator()) || ",".equals(options.thousandsSeparator()));
+        && (options.decimalComma() || hasAmbiguousGrouping());
+  }
+
+  /** Tells whether the thousands separator is the decimal separator of another locale. */
+  public boolean hasAmbiguousGrouping() {
+    return ".".equals(options.thousandsSeparator()) || ",".equals(options.thousandsSeparator());
   }
 
   /**
-   * Refuses a number such as 187.125, unless a column that is known to be numeric has one that is
-   * valid only in the stored format.
+   * Refuses a number such as 187.125 or 1,500, unless a column that is known to be numeric has one
+   * that is valid only in the stored format.
    */
   private void checkGrouping(TableReader table, ColumnMapping mapping, SchemaResolver resolver) {
     boolean isPoint = ".".equals(options.thousandsSeparator());
-    Pattern validNumber = isPoint ? GROUPING_POINT : GROUPING_COMMA;
+    Pattern validNumber = isPoint || options.decimalComma() ? GROUPING_POINT : GROUPING_COMMA;
     List<Integer> indexes = mapping.listSelectedIndexes();
     FencelineException error = null;
     for (SourceChunk chunk = table.readChunk(indexes);
@@ -165,7 +171,7 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
             if (type != null && validNumber.matcher(text).matches()) {
               return;
             }
-          } else if (error == null && text.contains(isPoint ? "." : ",")) {
+          } else if (error == null && (isPoint || text.contains(","))) {
             error = cells.createError(ErrorCode.INVALID_INPUT, row, describeAmbiguity(type));
           }
         }
@@ -177,9 +183,9 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
   }
 
   private String describeAmbiguity(@Nullable ColumnType type) {
-    return "is ambiguous, because the source has changed its format or delimiter. If the stored --thousands-separator still groups digits, pass %s%s"
+    return "is ambiguous, because the source has changed its format or delimiter. If its numbers still have the stored format, pass %s%s"
         .formatted(
-            ".".equals(options.thousandsSeparator())
+            options.decimalComma() || ".".equals(options.thousandsSeparator())
                 ? "--decimal-comma"
                 : "--thousands-separator ,",
             type == null ? ". If the column holds text, pass --type COLUMN=string" : "");
@@ -197,6 +203,9 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
 
   private void checkHeader(TableReader table, ColumnMapping mapping) {
     List<String> names = normalizeNames(table.listReplacedNames());
+    if (layout == null && given.headerRows() == null) {
+      checkNameOrder(table, names);
+    }
     // The only value column of a series' own file is often named after that series.
     boolean isSingleSeries =
         mapping.fileKey() != null
@@ -219,6 +228,25 @@ public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable Sou
           .createError(
               "its header is %.600s, but the stored --column-names replaced %.600s. Name the columns in their new order with --column-names, or pass --header-rows %d if only their names have changed"
                   .formatted(names, expectedNames, options.getHeaderRowCount()));
+    }
+  }
+
+  /** Without a layout, only a header that has the stored names elsewhere shows a change. */
+  private void checkNameOrder(TableReader table, List<String> header) {
+    List<String> storedNames = normalizeNames(options.columnNames());
+    for (int index = 0; index < Math.min(header.size(), storedNames.size()); index++) {
+      String name = header.get(index);
+      String storedName = storedNames.get(index);
+      if (!name.isEmpty()
+          && !name.equals(storedName)
+          && storedNames.contains(name)
+          && header.contains(storedName)) {
+        throw table
+            .getFile()
+            .createError(
+                "its header has '%s' where the stored --column-names has '%s', and both have the other name elsewhere. Name the columns in their new order with --column-names, or pass --spec NAME --header-rows %d if the stored order is right"
+                    .formatted(name, storedName, options.getHeaderRowCount()));
+      }
     }
   }
 

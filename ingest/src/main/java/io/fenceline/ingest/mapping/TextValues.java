@@ -8,6 +8,7 @@ import io.fenceline.ingest.table.ColumnNames;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class TextValues {
   private static final Set<String> TRUE_WORDS = Set.of("true", "t", "yes", "y", "1", "1.0");
   private static final Set<String> FALSE_WORDS = Set.of("false", "f", "no", "n", "0", "0.0");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
+  private static final Pattern PADDED_NUMBER = Pattern.compile("[+-]?0\\d.*|-0[.,]?0*");
   static final String WIDENING_REMEDY = "A value column can be widened with --type COLUMN=float64";
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final String OTHER_FIXES =
@@ -64,8 +66,23 @@ final class TextValues {
 
   /** Returns the numbers among the {@code --null-value}s, as INT64 values or as FLOAT64 bits. */
   LongSet listNullNumbers(String columnName, ColumnType type) {
+    return parseNullNumbers(getNullMarkers(columnName).getStatedValues(), type);
+  }
+
+  /**
+   * As {@link #listNullNumbers}, without markers such as 0000 or -0, which differ from a real 0.
+   */
+  LongSet listUnpaddedNullNumbers(String columnName, ColumnType type) {
+    return parseNullNumbers(
+        getNullMarkers(columnName).getStatedValues().stream()
+            .filter(PADDED_NUMBER.asMatchPredicate().negate())
+            .toList(),
+        type);
+  }
+
+  private LongSet parseNullNumbers(Collection<String> markers, ColumnType type) {
     var numbers = new LongArraySet();
-    for (String text : getNullMarkers(columnName).getStatedValues()) {
+    for (String text : markers) {
       try {
         numbers.add(
             type == ColumnType.INT64

@@ -118,9 +118,14 @@ final class ValueConverter {
               roundDecimals(decimals.cells());
           default -> parseCells(cells, type);
         };
-    return isNumeric(type) && !(cells.column() instanceof SourceColumn.Text)
-        ? NullNumbers.markNulls(column, spelling.listNullNumbers(cells.name(), type))
-        : column;
+    if (!isNumeric(type)) {
+      return column;
+    }
+    return NullNumbers.markNulls(
+        column,
+        cells.column() instanceof SourceColumn.Text
+            ? spelling.listUnpaddedNullNumbers(cells.name(), type)
+            : spelling.listNullNumbers(cells.name(), type));
   }
 
   /**

@@ -123,7 +123,13 @@ class TextImportTest {
           1 x                 | 'types': {'x': 'string'}                          | '1' 'x'
           "1.234,5" 7         | 'decimal_comma': true, 'thousands_separator': '.' | 1234.5 7.0
           "" "" 3             | ``                                                | null null 3.0
-          -999 -999.0 ? 3     | 'null_values': ['-999', '?']                      | null -999.0 null 3.0
+          -999 -999.0 ? 3     | 'null_values': ['-999', '?']                      | null null null 3.0
+          -999 -9.99E2 -99    | 'null_values': ['-999.0']                         | null null -99.0
+          -999.0 3            | 'null_values': ['-999'], 'types': {'x': 'int64'}  | null 3
+          "-999,00" 3         | 'null_values': ['-999'], 'decimal_comma': true    | null 3.0
+          -999 -999.0 a       | 'null_values': ['-999'], 'types': {'x': 'string'} | null '-999.0' 'a'
+          0000 0 0.0          | 'null_values': ['0000']                           | null 0.0 0.0
+          -0 0                | 'null_values': ['-0'], 'types': {'x': 'int64'}    | null 0
           """)
   void infersTheTypeOfValueColumns(String cells, String options, String expectedValues) {
     assertThat(new ImportFixture(options).importText(formatColumn(cells.split(" ", -1))))

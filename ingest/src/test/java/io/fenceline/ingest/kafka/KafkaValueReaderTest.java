@@ -165,7 +165,10 @@ class KafkaValueReaderTest {
 
   private static AvroFields createFields() {
     return new AvroFields(
-        "r", io.fenceline.core.record.Schema.of(), ReadOptions.orDefault(null), KafkaCheckpoint.parseJson(null));
+        "r",
+        io.fenceline.core.record.Schema.of(),
+        ReadOptions.orDefault(null),
+        KafkaCheckpoint.parseJson(null));
   }
 
   private static byte[] addPrefix(int schemaId, byte[] value) {

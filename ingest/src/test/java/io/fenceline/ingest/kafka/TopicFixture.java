@@ -112,8 +112,6 @@ public final class TopicFixture {
     Stream.of(schema, SourceMetadata.getValueSchema(decoded.batch().schema()))
         .forEach(each -> each.columns().forEach(column -> columns.put(column.name(), column)));
     schema = new Schema(List.copyOf(columns.values()));
-    checkpoint =
-        KafkaCheckpoint.parseJson(
-            Codec.toJson(decoded.updateCheckpoint(checkpoint)));
+    checkpoint = KafkaCheckpoint.parseJson(Codec.toJson(decoded.updateCheckpoint(checkpoint)));
   }
 }

@@ -74,7 +74,7 @@ class SecondDeliveryIT {
     DECIMAL_COMMA(
         "--decimal-comma --thousands-separator .",
         "symbol;event_time;known_time;y;x",
-        "A;#T10:00:00Z;#T18:00:00Z;2;143,295"),
+        "A;#T10:00:00Z;#T18:00:00Z;2,5;143,295"),
     ENCODING("--encoding windows-1252", "symbol,event_time,known_time,y,x", "Cr\u00e8me,T,2,1");
 
     private final String flags;

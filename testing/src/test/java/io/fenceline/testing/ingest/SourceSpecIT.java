@@ -479,6 +479,8 @@ class SourceSpecIT {
       textBlock =
           """
           volume  | --decimal-comma --thousands-separator . | x y | 187.125 1,500
+          comma   | --decimal-comma                         | x y | 187 1,500
+          both    | --decimal-comma --thousands-separator . | x y | 187 1,500
           mirror  | --thousands-separator ,                 | x y | 187,125 2.000
           string  | --decimal-comma --thousands-separator . | x code | 187.125 12,37
           untyped | --decimal-comma --thousands-separator . | x host | 187.125 10.100.100.100
@@ -493,6 +495,29 @@ class SourceSpecIT {
 
     assertThat(importText(dataset, second.replace(' ', '\t'), "").stderr())
         .contains("is ambiguous");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          short   | 186,5   | --ties last
+          zero    | 0,125   | --ties last
+          long    | 1234,567| --ties last
+          grouped | 1'200   | --thousands-separator '
+          """)
+  void acceptsThreeDecimalsBesideANumberThatOnlyTheStoredFormatHas(
+      String name, String proof, String flag) {
+    String dataset = "proven_" + name;
+    String first = "symbol;event_time;x;y\nA;2024-01-02T10:00Z;1;1";
+    requireStatus(importText(dataset, first, "--decimal-comma --known-delay 0s " + flag));
+
+    requireStatus(
+        importText(dataset, "symbol\tevent_time\tx\ty\nB\t2024-01-02T10:00Z\t1,085\t" + proof, ""));
+
+    assertThat(exportText(dataset)).contains(",1.085,");
   }
 
   @ParameterizedTest

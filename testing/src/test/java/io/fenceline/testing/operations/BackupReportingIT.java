@@ -143,7 +143,8 @@ class BackupReportingIT {
     var followed = new BackupDirectory(directory.resolve("followed"));
     try (TestBucket bucket = TestBucket.start();
         var tier =
-            TieredCluster.start(createCluster().create(), bucket, "corrupt", Duration.ofSeconds(1))) {
+            TieredCluster.start(
+                createCluster().create(), bucket, "corrupt", Duration.ofSeconds(1))) {
       NodeContext context = tier.cluster().getContext();
       importRow(tier.cluster(), "moved", 1);
       tier.awaitAllMoved();
