@@ -58,10 +58,12 @@ public final class GroupClient {
     var attempt = new Attempt<>(leader, leaderLocator.sendToLeader(leader, request));
     return attempt
         .reply()
-        .exceptionallyCompose(_ ->
-            CompletableFuture.supplyAsync(
-                () -> repeatUntilAnswered(request, DEFAULT_RETRY_TIMEOUT, attempt),
-                Thread::startVirtualThread));
+        .exceptionallyCompose(failure ->
+            isTransient(FencelineException.from(failure).getErrorCode())
+                ? CompletableFuture.supplyAsync(
+                    () -> repeatUntilAnswered(request, DEFAULT_RETRY_TIMEOUT, attempt),
+                    Thread::startVirtualThread)
+                : attempt.reply());
   }
 
   private <R> R repeatUntilAnswered(

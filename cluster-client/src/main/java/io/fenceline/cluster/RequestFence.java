@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 public final class RequestFence {
   private static final ScopedValue<RequestFence> CURRENT = ScopedValue.newInstance();
   private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final long MAX_EARLY_TOKEN_AGE_NANOS = RequestToken.CONCURRENCY_INTERVAL_NANOS / 4;
 
   private final GroupClient groups;
   private final Runnable connectionCheck;
@@ -71,7 +72,7 @@ public final class RequestFence {
   public static RequestFence openUnrecorded(
       GroupClient groups, Runnable connectionCheck, long arrivalNanos, List<String> targets) {
     ReadRequestFence.Reply reply = groups.call(new ReadRequestFence(targets));
-    RequestToken token = createToken(reply.clockTime(), reply.logTime(), arrivalNanos);
+    RequestToken token = createToken(reply, arrivalNanos);
     connectionCheck.run();
     try {
       token.checkNotOvertaken(reply.stamp());
@@ -79,6 +80,44 @@ public final class RequestFence {
       throw createTimeoutError(e);
     }
     return new RequestFence(groups, connectionCheck, arrivalNanos, token, true);
+  }
+
+  /**
+   * As {@link #openUnrecorded(GroupClient, Runnable, long, List)}, but without a read while the
+   * request is too young to have been overtaken.
+   *
+   * @param earlyToken the result of {@link #createToken(ReadRequestFence.Reply, long)}
+   */
+  public static RequestFence openUnrecorded(
+      GroupClient groups,
+      Runnable connectionCheck,
+      long arrivalNanos,
+      List<String> targets,
+      RequestToken earlyToken) {
+    connectionCheck.run();
+    return System.nanoTime() - arrivalNanos < MAX_EARLY_TOKEN_AGE_NANOS
+        ? new RequestFence(groups, connectionCheck, arrivalNanos, earlyToken, true)
+        : openUnrecorded(groups, connectionCheck, arrivalNanos, targets);
+  }
+
+  /** {@code reply} has just arrived, and was requested after {@code arrivalNanos}. */
+  public static RequestToken createToken(ReadRequestFence.Reply reply, long arrivalNanos) {
+    return createToken(reply.clockTime(), reply.logTime(), arrivalNanos);
+  }
+
+  /**
+   * Moves the token's check time to {@code logTime}, which this node has read from the catalog, if
+   * the client is still connected. The requests that began before it then cause no race.
+   */
+  public void advanceCheckTime(long logTime) {
+    if (logTime > token.checkTime()) {
+      try {
+        connectionCheck.run();
+        token = new RequestToken(token.startTime(), logTime, token.arrivalTime());
+      } catch (FencelineException _) {
+        // The earlier check time stays valid.
+      }
+    }
   }
 
   /** Returns a fence of the same request, for another thread. */

@@ -5,11 +5,13 @@ import io.fenceline.cluster.NodeDirectory;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Urgency;
 import io.fenceline.core.segment.RecordIndex;
+import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
@@ -24,6 +26,7 @@ import io.fenceline.transport.Payload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -104,6 +107,17 @@ public final class BlobClient {
    */
   public byte[] readRanges(BlobRef blobRef, List<ByteRange> ranges, Predicate<byte[]> verifier) {
     return callStores(stores -> createReader(stores).readRanges(blobRef, ranges, verifier));
+  }
+
+  /** Reads the index of a segment that has one. */
+  public SegmentIndex readSegmentIndex(SegmentRef segment) {
+    SegmentIndex.Reference index = Objects.requireNonNull(segment.statistics().index());
+    var range = new ByteRange(segment.blob().byteCount() - index.byteCount(), index.byteCount());
+    return new SegmentIndex(
+        readRanges(
+            segment.blob(),
+            List.of(range),
+            bytes -> ContentHash.of(bytes).equals(index.contentHash())));
   }
 
   /** Returns the record index of a segment that has moved to the bucket, if a store has kept it. */

@@ -27,6 +27,10 @@ public final class CalendarClient {
   /** How long a node may serve a calendar without reading its entry again. */
   public static final Duration MAX_AGE = Duration.ofSeconds(1);
 
+  /** The interval at which a caller of {@link #refreshEntries} keeps the entries recent. */
+  public static final Duration REFRESH_CHECK_INTERVAL = MAX_AGE.dividedBy(4);
+
+  private static final Duration REFRESH_DURATION = Duration.ofMinutes(1);
   private static final String NAMESPACE = "calendar-changes";
   private static final int FORMAT_VERSION = 1;
 
@@ -57,6 +61,7 @@ public final class CalendarClient {
 
   private final CatalogClient catalog;
   private final Map<ContentHash, Reading> readings = new ConcurrentHashMap<>();
+  private final Map<ContentHash, Long> useNanosByKey = new ConcurrentHashMap<>();
   private final Map<ContentHash, CompletableFuture<?>> refreshes = new ConcurrentHashMap<>();
 
   public CalendarClient(CatalogClient catalog) {
@@ -82,7 +87,21 @@ public final class CalendarClient {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Reads the entries that were recently used again before they expire. */
+  public void refreshEntries() {
+    useNanosByKey
+        .values()
+        .removeIf(nanos -> System.nanoTime() - nanos > REFRESH_DURATION.toNanos());
+    for (ContentHash changeKey : useNanosByKey.keySet()) {
+      Reading reading = readings.get(changeKey);
+      if (reading != null && !reading.isNewerThan(MAX_AGE.dividedBy(2))) {
+        startOnce(changeKey, () -> readEntry(changeKey));
+      }
+    }
+  }
+
   private State getRecentState(ContentHash changeKey) {
+    useNanosByKey.put(changeKey, System.nanoTime());
     Reading reading = readings.get(changeKey);
     return (reading != null && reading.isRecent() ? reading : readEntry(changeKey)).state;
   }
@@ -144,8 +163,12 @@ public final class CalendarClient {
     if (isFixed && reading != null && reading.isRecent()) {
       return;
     }
-    Runnable refresh =
-        isFixed ? () -> readEntry(changeKey) : () -> fixSessions(changeKey, changes, time);
+    startOnce(
+        changeKey,
+        isFixed ? () -> readEntry(changeKey) : () -> fixSessions(changeKey, changes, time));
+  }
+
+  private void startOnce(ContentHash changeKey, Runnable refresh) {
     refreshes.compute(
         changeKey,
         (_, running) ->

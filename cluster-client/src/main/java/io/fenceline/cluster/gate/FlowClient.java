@@ -82,14 +82,21 @@ public final class FlowClient {
   }
 
   public Optional<RunStatus> findRun(RunId runId) {
-    try {
-      return Optional.of(groupClient.call(new GateQuery.GetRun(runId, 0)));
-    } catch (FencelineException e) {
-      if (e.getErrorCode() == ErrorCode.NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    return Futures.await(startFindRun(runId));
+  }
+
+  /** As {@link #findRun}, without blocking. */
+  public CompletableFuture<Optional<RunStatus>> startFindRun(RunId runId) {
+    return groupClient
+        .send(new GateQuery.GetRun(runId, 0))
+        .thenApply(Optional::of)
+        .exceptionally(failure -> {
+          FencelineException cause = FencelineException.from(failure);
+          if (cause.getErrorCode() == ErrorCode.NOT_FOUND) {
+            return Optional.empty();
+          }
+          throw cause;
+        });
   }
 
   /** A restore or forced recovery can lose a run and keep those that were started for it. */

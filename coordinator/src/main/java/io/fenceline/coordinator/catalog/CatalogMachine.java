@@ -44,6 +44,7 @@ import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.ReadRequestFence;
+import io.fenceline.protocol.catalog.ReadSubmissionState;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -273,6 +274,14 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   ReadRequestFence.Reply readRequestFence(ReadRequestFence request, LogTime now) {
     return new ReadRequestFence.Reply(
         datasets.getTime(), now.wallNanos(), fences.findLastStamp(request.targets()));
+  }
+
+  ReadSubmissionState.Reply readSubmissionState(ReadSubmissionState request, LogTime now) {
+    return new ReadSubmissionState.Reply(
+        snapshots.listSeals(null),
+        request.snapshotId() == null ? null : snapshots.getSnapshot(request.snapshotId()),
+        request.includesAccess() ? access.listAccess(true) : List.of(),
+        readRequestFence(new ReadRequestFence(List.of()), now));
   }
 
   public LeaseTable getLeaseTable() {

@@ -17,6 +17,7 @@ import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.ReadRequestFence;
+import io.fenceline.protocol.catalog.ReadSubmissionState;
 import io.fenceline.protocol.catalog.ReservationRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
@@ -89,9 +90,11 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     router.registerAsync(
         ReadRequestFence.class,
         (request, _) -> group.read((machine, now) -> machine.readRequestFence(request, now)));
+    router.registerAsync(
+        ReadSubmissionState.class,
+        (request, _) -> group.read((machine, now) -> machine.readSubmissionState(request, now)));
     router.registerFamily(
-        ReservationRequest.class,
-        (request, _) -> group.read((_, now) -> reservations.handleRequest(request, now)));
+        ReservationRequest.class, (request, _) -> handleReservation(reservations, request));
     router.registerFamily(Heartbeat.class, liveness::receiveHeartbeat);
     router.registerAsync(GetBatchInterval.class, (request, _) -> polls.getBatchInterval(request));
     router.register(ListNodes.class, liveness::listNodes);
@@ -137,6 +140,26 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     clockChecks.close();
     workerChecks.close();
     timer.shutdownNow();
+  }
+
+  /**
+   * Only a removal asks the quorum. It succeeds only in the term of the addition, so it also
+   * confirms that no other leader has served the user since the listing.
+   */
+  private CompletableFuture<Object> handleReservation(
+      RunReservations reservations, ReservationRequest request) {
+    ReplicatedGroup.Query<CatalogMachine, Object> query =
+        (_, now) -> reservations.handleRequest(request, now);
+    return request instanceof ReservationRequest.RemoveReservation
+        ? group.read(query)
+        : CompletableFuture.completedFuture(
+            group.readLocal((machine, now) -> {
+              if (!group.isLeader()) {
+                throw new FencelineException(
+                    ErrorCode.NOT_LEADER, "This coordinator does not lead " + group.getGroupId());
+              }
+              return query.execute(machine, now);
+            }));
   }
 
   /** If the stepped clocks are the right ones, a batch would be known before it arrived. */

@@ -136,6 +136,11 @@ public final class SegmentIndex {
     return getPart(KEY_PART);
   }
 
+  /** Returns the part with the keys, revisions and times of the rows, but no id or value. */
+  public Part getBaseAndTimePart() {
+    return getPart(BASE_AND_TIME_PART);
+  }
+
   /** Opens a segment that throws when a reader needs a part that {@code contents} lack. */
   public Segment openParts(
       Map<Part, MemorySegment> contents, SegmentStatistics statistics, Runnable verifier) {

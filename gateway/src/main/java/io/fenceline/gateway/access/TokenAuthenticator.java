@@ -8,6 +8,7 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.http.Authenticator;
 import io.fenceline.gateway.http.Principal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,12 +30,20 @@ import org.jspecify.annotations.Nullable;
 final class TokenAuthenticator implements Authenticator {
   static final long MAX_AGE_NANOS = 2 * Times.SECOND;
 
+  private static final long REFRESH_AGE_NANOS = MAX_AGE_NANOS * 5 / 8;
+  private static final long REFRESH_DURATION_NANOS = Times.MINUTE;
+
+  /** Leaves a load a quarter of {@link #MAX_AGE_NANOS}. */
+  static final Duration REFRESH_CHECK_INTERVAL = Duration.ofNanos(MAX_AGE_NANOS / 8);
+
   private record Load(long startNanos, CompletableFuture<Map<ContentHash, Principal>> users) {}
 
   private final UserAccount admin;
   private final Supplier<List<UserAccount>> accountLoader;
   private final TimeSource timeSource;
   private @Nullable Load newestLoad;
+  private volatile @Nullable Load completedLoad;
+  private volatile @Nullable Long lastRequestNanos;
 
   TokenAuthenticator(
       UserAccount admin, Supplier<List<UserAccount>> accountLoader, TimeSource timeSource) {
@@ -67,15 +76,29 @@ final class TokenAuthenticator implements Authenticator {
             .findAny());
   }
 
+  /** Starts a load before the copy expires, if a request has recently used it. */
+  void refreshUsers() {
+    Long requestNanos = lastRequestNanos;
+    long nowNanos = timeSource.getMonotonicNanos();
+    if (requestNanos != null && nowNanos - requestNanos < REFRESH_DURATION_NANOS) {
+      var _ = getOrStartLoad(nowNanos - REFRESH_AGE_NANOS);
+    }
+  }
+
   private Optional<Principal> searchUsers(
       Function<Map<ContentHash, Principal>, Optional<Principal>> search) {
     long requestNanos = timeSource.getMonotonicNanos();
+    lastRequestNanos = requestNanos;
     return search
         .apply(getUsers(requestNanos - MAX_AGE_NANOS))
         .or(() -> search.apply(getUsers(requestNanos)));
   }
 
   private Map<ContentHash, Principal> getUsers(long minStartNanos) {
+    Load completed = completedLoad;
+    if (completed != null && completed.startNanos() >= minStartNanos) {
+      return completed.users().resultNow();
+    }
     while (true) {
       Load load = getOrStartLoad(minStartNanos);
       Map<ContentHash, Principal> users = Futures.await(load.users());
@@ -89,10 +112,10 @@ final class TokenAuthenticator implements Authenticator {
     if (newestLoad == null
         || newestLoad.users().isCompletedExceptionally()
         || (newestLoad.users().isDone() && newestLoad.startNanos() < minStartNanos)) {
-      newestLoad =
-          new Load(
-              timeSource.getMonotonicNanos(),
-              CompletableFuture.supplyAsync(this::loadUsers, Thread::startVirtualThread));
+      var load = new Load(timeSource.getMonotonicNanos(), new CompletableFuture<>());
+      newestLoad = load;
+      load.users().thenRun(() -> completedLoad = load);
+      load.users().completeAsync(this::loadUsers, Thread::startVirtualThread);
     }
     return newestLoad;
   }

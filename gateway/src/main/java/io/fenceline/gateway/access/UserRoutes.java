@@ -58,6 +58,7 @@ public final class UserRoutes implements RouteGroup {
   private final UserAccount admin;
   private final TokenAuthenticator authenticator;
   private final UrlSigner urlSigner;
+  private final PeriodicTask refreshTask;
   private final PeriodicTask voidingTask;
 
   /** Confined to {@link #voidingTask}. */
@@ -74,11 +75,15 @@ public final class UserRoutes implements RouteGroup {
     authenticator =
         new TokenAuthenticator(admin, this::listValidAccounts, cluster.node().getTimeSource());
     urlSigner = UrlAuthenticator.create(authenticator, cluster.node());
+    refreshTask =
+        PeriodicTask.start(
+            "user-refresh", TokenAuthenticator.REFRESH_CHECK_INTERVAL, authenticator::refreshUsers);
     voidingTask = PeriodicTask.start("void-tokens", Duration.ofSeconds(1), this::voidEarlierTokens);
   }
 
   @Override
   public void close() {
+    refreshTask.close();
     voidingTask.close();
   }
 

@@ -6,6 +6,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.core.segment.query.DatasetReader;
@@ -13,8 +14,10 @@ import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -160,6 +163,18 @@ public final class RecordScanner {
 
   public Segment loadSegment(SegmentRef segment) {
     return Segment.open(cluster.blobs().read(segment.blob()), segment.statistics());
+  }
+
+  /** As {@link #loadSegment}, but a large segment has only its keys and times. */
+  public Segment loadSegmentTimes(SegmentRef segment) {
+    if (segment.statistics().index() == null) {
+      return loadSegment(segment);
+    }
+    SegmentIndex index = cluster.blobs().readSegmentIndex(segment);
+    SegmentIndex.Part part = index.getBaseAndTimePart();
+    byte[] content = cluster.blobs().readRanges(segment.blob(), part.ranges(), part::hasContent);
+    return index.openParts(
+        Map.of(part, MemorySegment.ofArray(content)), segment.statistics(), () -> {});
   }
 
   private void runReader(

@@ -3,6 +3,7 @@ package io.fenceline.gateway.flows;
 import static io.fenceline.gateway.VersionedRecords.createPut;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.flows.FlowApi.FlowVersion;
@@ -12,11 +13,13 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.protocol.admin.AdminProtocol.RecoverQuorum;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntries;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogCommand.RecordSubmission;
@@ -34,14 +37,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +71,9 @@ public final class FlowRegistry {
   private final FlowAliases aliases;
   private final LoadingCache<NamedFlow, History> histories =
       Caffeine.newBuilder().maximumSize(10_000).softValues().build(History::new);
+
+  private final Cache<RunId, Long> lookupNanosByFoundRunId =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
   /** {@code writeId} is random, so that an entry never equals one that a recovery has lost. */
   private record StoredVersion(
@@ -104,8 +114,8 @@ public final class FlowRegistry {
 
   /**
    * Gives the definitions of {@code runs} versions of {@code flow}, unless they have one, and makes
-   * the last one the latest. Without a conflict, that is at most one catalog command. Only
-   * submissions of new definitions wait for each other.
+   * the last one the latest. Without a conflict, that is at most one catalog command. Only the
+   * commands of new definitions wait for each other.
    *
    * @param isRepeat if true, this only completes a submission that failed after its runs had
    *     started
@@ -121,9 +131,9 @@ public final class FlowRegistry {
     RunStatus run = runs.getLast();
     var submission = new SubmissionHistory.Entry(run.flowId(), run.runId());
     boolean isUpgraded = cluster.node().isAtLeast(FeatureLevel.RELEASE_0_7);
-    Predicate<Versions> tryRecord =
-        versions -> {
-          List<PutEntry> writes = listVersionWrites(history, versions, runs);
+    BiPredicate<Versions, Set<RunId>> tryRecord =
+        (versions, replacingRunIds) -> {
+          List<PutEntry> writes = listVersionWrites(history, versions, runs, replacingRunIds);
           if (isRepeat
               && writes.isEmpty()
               && history.readSubmissions(versions).hasReached(submission, run.submitTime())) {
@@ -140,28 +150,45 @@ public final class FlowRegistry {
                   writes,
                   targets);
           CatalogRequest<?> request = isUpgraded ? command : convertToPuts(command, history);
-          return fence.runAction(() -> VersionedRecords.tryCommand(cluster.catalog(), request));
+          boolean isRecorded =
+              fence.runAction(() -> VersionedRecords.tryCommand(cluster.catalog(), request));
+          if (isRecorded) {
+            history.cacheWrites(versions, writes);
+          }
+          return isRecorded;
         };
     // Only RecordSubmission checks the cached versions, and a repeat can end without a command.
-    Versions versions = isRepeat || !isUpgraded ? history.readVersions() : history.cachedVersions;
-    while (true) {
+    Versions versions =
+        isRepeat || !isUpgraded ? history.readVersions() : history.getCachedVersions();
+    for (; ; versions = history.readVersions()) {
+      Set<RunId> replacingRunIds = findReplacingRuns(history, versions, runs);
       if (!versions.containsAll(runs)) {
-        // Concurrent attempts to take the next number would only conflict.
+        // Concurrent commands for the next number would only conflict.
         synchronized (history) {
-          versions = history.cachedVersions;
-          versions = versions.containsAll(runs) ? versions : history.readVersions();
+          Versions cached = history.getCachedVersions();
+          versions = cached.getLastNumber() > versions.getLastNumber() ? cached : versions;
           if (!versions.containsAll(runs)) {
-            if (tryRecord.test(versions)) {
+            if (tryRecord.test(versions, replacingRunIds)) {
               return;
             }
             continue;
           }
         }
       }
-      if (tryRecord.test(versions)) {
+      if (tryRecord.test(versions, replacingRunIds)) {
         return;
       }
-      versions = history.readVersions();
+    }
+  }
+
+  /**
+   * Starts to read the versions of {@code flow}, unless those of {@code flowIds} are cached, so
+   * that {@link #registerRuns} needs only its command. A failure has no effect.
+   */
+  public void prefetchVersions(NamedFlow flow, List<ContentHash> flowIds) {
+    History history = histories.get(flow);
+    if (!history.getCachedVersions().byFlowId().keySet().containsAll(flowIds)) {
+      var _ = Futures.startAsync(history::readVersions);
     }
   }
 
@@ -183,7 +210,7 @@ public final class FlowRegistry {
   }
 
   private List<PutEntry> listVersionWrites(
-      History history, Versions versions, List<RunStatus> runs) {
+      History history, Versions versions, List<RunStatus> runs, Set<RunId> replacingRunIds) {
     List<PutEntry> writes = new ArrayList<>();
     long lastNumber = versions.getLastNumber();
     if (lastNumber == 0) {
@@ -209,8 +236,7 @@ public final class FlowRegistry {
               existing == null
                   ? requireNonNull(addedNumbers.get(run.flowId()))
                   : existing.getKey());
-      if (isRunningStream(run)
-          || (existing != null && hasLostRuns(key, existing.getValue(), run))) {
+      if (isRunningStream(run) || replacingRunIds.contains(run.runId())) {
         streamsByKey.put(key, new StoredStream(run.runId()));
       }
     }
@@ -219,11 +245,38 @@ public final class FlowRegistry {
     return writes;
   }
 
-  /** Tells whether {@code run} must replace the runs through which a version was read. */
-  private boolean hasLostRuns(String key, StoredVersion version, RunStatus run) {
-    return !version.runId().equals(run.runId())
-        && flows.findRun(version.runId()).isEmpty()
-        && findStreamId(key).flatMap(flows::findRun).isEmpty();
+  /**
+   * Returns those of {@code runs} whose versions have lost the runs through which they were read.
+   */
+  private Set<RunId> findReplacingRuns(History history, Versions versions, List<RunStatus> runs) {
+    record Lookup(
+        RunId runId, long version, RunId firstRunId, Future<Optional<RunStatus>> firstRun) {}
+    long startNanos = System.nanoTime();
+    List<Lookup> lookups = new ArrayList<>();
+    for (RunStatus run : runs) {
+      Map.Entry<Long, StoredVersion> version = versions.byFlowId().get(run.flowId());
+      RunId firstRunId = version == null ? run.runId() : version.getValue().runId();
+      if (version != null && !firstRunId.equals(run.runId()) && !isRecentlyFound(firstRunId)) {
+        lookups.add(
+            new Lookup(run.runId(), version.getKey(), firstRunId, flows.startFindRun(firstRunId)));
+      }
+    }
+    Set<RunId> runIds = new HashSet<>();
+    for (Lookup lookup : lookups) {
+      if (Futures.await(lookup.firstRun()).isPresent()) {
+        lookupNanosByFoundRunId.put(lookup.firstRunId(), startNanos);
+      } else if (findStreamId(history.getKey(lookup.version())).flatMap(flows::findRun).isEmpty()) {
+        runIds.add(lookup.runId());
+      }
+    }
+    return runIds;
+  }
+
+  /** A forced recovery starts only after its group has answered no read for this long. */
+  private boolean isRecentlyFound(RunId runId) {
+    Long lookupNanos = lookupNanosByFoundRunId.getIfPresent(runId);
+    return lookupNanos != null
+        && System.nanoTime() - lookupNanos < RecoverQuorum.OBSERVATION_TIME.toNanos();
   }
 
   private static String formatKeyPrefix(NamedFlow flow) {
@@ -435,11 +488,15 @@ public final class FlowRegistry {
   private final class History {
     private final NamedFlow flow;
     private final String keyPrefix;
-    private volatile Versions cachedVersions = Versions.NONE;
+    private final AtomicReference<Versions> cachedVersions = new AtomicReference<>(Versions.NONE);
 
     History(NamedFlow flow) {
       this.flow = flow;
       keyPrefix = formatKeyPrefix(flow);
+    }
+
+    Versions getCachedVersions() {
+      return requireNonNull(cachedVersions.get());
     }
 
     String getKey(long version) {
@@ -448,7 +505,7 @@ public final class FlowRegistry {
 
     /** A recovery loses only a log's tail, so the cache is valid if its last entry is stored. */
     Versions readVersions() {
-      Versions cached = cachedVersions;
+      Versions cached = getCachedVersions();
       RegistryEntry lastEntry = cached.lastEntry();
       NavigableMap<Long, RegistryEntry> stored = fetchVersions(Math.max(1, cached.getLastNumber()));
       RegistryEntry storedLast = stored.remove(cached.getLastNumber());
@@ -457,8 +514,23 @@ public final class FlowRegistry {
                   || (storedLast != null && Arrays.equals(lastEntry.value(), storedLast.value()))
               ? cached.withEntries(stored)
               : Versions.NONE.withEntries(fetchVersions(1));
-      cachedVersions = current;
+      cachedVersions.compareAndSet(cached, current);
       return current;
+    }
+
+    /** Caches the versions among {@code writes}, which the catalog has added to {@code base}. */
+    void cacheWrites(Versions base, List<PutEntry> writes) {
+      NavigableMap<Long, RegistryEntry> added = new TreeMap<>();
+      for (PutEntry write : writes) {
+        if (write.namespace().equals(VERSIONS)) {
+          added.put(
+              base.getLastNumber() + added.size() + 1,
+              new RegistryEntry(write.key(), RegistryEntry.ABSENT + 1, write.value()));
+        }
+      }
+      if (!added.isEmpty()) {
+        cachedVersions.set(base.withEntries(added));
+      }
     }
 
     NavigableMap<Long, StoredVersion> readExistingVersions() {

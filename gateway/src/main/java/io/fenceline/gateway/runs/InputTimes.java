@@ -20,16 +20,19 @@ import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -50,6 +53,9 @@ public final class InputTimes {
   private static final long MAX_KEY_SCAN_BYTE_COUNT = 128 << 20;
   private static final int MAX_LISTED_KEY_COUNT = 100_000;
   private static final int MAX_KEY_SCAN_SEGMENT_COUNT = 256;
+
+  /** Each range samples the few rows of a table such as splits again, so such segments are kept. */
+  private static final int MAX_CACHED_SEGMENT_BYTE_COUNT = 512 << 10;
 
   /** Of a longer manifest, a summary reads only a sample. */
   private static final int SAMPLED_SEGMENT_COUNT = DatasetTimes.MAX_SCANNED_SEGMENT_COUNT;
@@ -108,7 +114,10 @@ public final class InputTimes {
 
   private final ManifestReader manifests;
   private final SegmentLoader loader;
+  private final SegmentLoader timeLoader;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READ_COUNT, true);
+  private final AsyncCache<SegmentRef, Segment> smallSegments =
+      createCache(segment -> 4_096 + (int) segment.getMemory().byteSize());
   private final AsyncCache<SegmentRef, SegmentTimes> segmentTimes =
       createCache(SegmentTimes::estimateByteCount);
   private final AsyncCache<ContentKey, DatasetTimes> datasetTimes =
@@ -133,12 +142,18 @@ public final class InputTimes {
       createCache(keys -> estimateKeyBytes(keys.orElse(Set.of())));
 
   InputTimes(ManifestReader manifests, SegmentLoader loader) {
-    this.manifests = manifests;
+    this(manifests, loader, loader);
+  }
+
+  /** {@code timeLoader} can omit a segment's ids and values. */
+  private InputTimes(ManifestReader manifests, SegmentLoader loader, SegmentLoader timeLoader) {
+    this.manifests = new SegmentListCache(manifests);
     this.loader = loader;
+    this.timeLoader = timeLoader;
   }
 
   public InputTimes(RecordScanner scanner) {
-    this(scanner::readSegments, scanner::loadSegment);
+    this(scanner::readSegments, scanner::loadSegment, scanner::loadSegmentTimes);
   }
 
   /** Summarizes a new snapshot's datasets, so that its first run here waits for no store. */
@@ -267,7 +282,13 @@ public final class InputTimes {
   List<SegmentTimes.Sample> sampleRange(DatasetInfo dataset, long startTime, long endTime) {
     Function<SegmentRef, RangeSample> sampler =
         segment ->
-            readSegment(segment, loaded -> RangeSample.sampleSegment(loaded, startTime, endTime));
+            segment.blob().byteCount() > MAX_CACHED_SEGMENT_BYTE_COUNT
+                ? readSegment(
+                    segment, loaded -> RangeSample.sampleSegment(loaded, startTime, endTime))
+                : RangeSample.sampleSegment(
+                    getOrLoad(smallSegments, segment, () -> readSegment(segment, loaded -> loaded)),
+                    startTime,
+                    endTime);
     Function<List<SegmentRef>, List<RangeSample>> reader =
         segments ->
             RangeSample.selectSegments(segments).stream()
@@ -386,13 +407,43 @@ public final class InputTimes {
     return countLateBars(
         schedule,
         windows,
-        (chunk, times) ->
-            selectSegments(segments, schedule, times.getWindows())
-                .gather(
-                    Gatherers.mapConcurrent(
-                        MAX_CONCURRENT_READ_COUNT,
-                        segment -> getLastBarTimes(segment, keys, schedule, chunk)))
-                .forEach(times::addAll));
+        (chunk, times) -> {
+          Consumer<Stream<SegmentRef>> scan =
+              selected ->
+                  selected
+                      .gather(
+                          Gatherers.mapConcurrent(
+                              MAX_CONCURRENT_READ_COUNT,
+                              segment -> getLastBarTimes(segment, keys, schedule, chunk)))
+                      .forEach(times::addAll);
+          List<SegmentRef> candidates =
+              selectSegments(segments, schedule, times.getWindows()).toList();
+          // In dense data, one segment for each time gives every bar a record that is on time.
+          Set<SegmentRef> disjoint = selectDisjointSegments(candidates);
+          scan.accept(disjoint.stream());
+          scan.accept(
+              candidates.stream()
+                  .filter(segment ->
+                      !disjoint.contains(segment)
+                          && times.needsSegment(
+                              findWindows(segment, schedule), segment.statistics())));
+        });
+  }
+
+  /** Selects segments whose event times do not overlap, and prefers those with the most rows. */
+  private static Set<SegmentRef> selectDisjointSegments(List<SegmentRef> segments) {
+    NavigableMap<Long, SegmentRef> selectedByStart = new TreeMap<>();
+    segments.stream()
+        .sorted(Comparator.comparingInt(segment -> -segment.statistics().rowCount()))
+        .forEachOrdered(segment -> {
+          SegmentStatistics statistics = segment.statistics();
+          var previous = selectedByStart.floorEntry(statistics.maxEventTime());
+          if (previous == null
+              || previous.getValue().statistics().maxEventTime() < statistics.minEventTime()) {
+            selectedByStart.put(statistics.minEventTime(), segment);
+          }
+        });
+    return new LinkedHashSet<>(selectedByStart.values());
   }
 
   /** {@code reader} fills in the times of those of {@code windows} that are in one chunk. */
@@ -441,6 +492,7 @@ public final class InputTimes {
         new SegmentBarsKey(segment, keys, BarsKey.of(schedule, windows)),
         () ->
             readSegment(
+                timeLoader,
                 segment,
                 loaded -> {
                   var times = new LastBarTimes(schedule, windows);
@@ -476,8 +528,7 @@ public final class InputTimes {
       SegmentFilter filter,
       int maxCount,
       Function<List<SegmentRef>, T> reader) {
-    return manifests.readSegments(
-        dataset, filter.withOrdinals(0, dataset.statistics().rowCount()), maxCount, reader);
+    return manifests.readSegments(dataset, filter, maxCount, reader);
   }
 
   private List<SegmentTimes> summarize(List<SegmentRef> segments) {
@@ -492,9 +543,13 @@ public final class InputTimes {
   }
 
   private <T> T readSegment(SegmentRef segment, Function<Segment, T> reader) {
+    return readSegment(loader, segment, reader);
+  }
+
+  private <T> T readSegment(SegmentLoader source, SegmentRef segment, Function<Segment, T> reader) {
     readPermits.acquireUninterruptibly();
     try {
-      return reader.apply(loader.load(segment));
+      return reader.apply(source.load(segment));
     } finally {
       readPermits.release();
     }

@@ -7,6 +7,7 @@ import io.fenceline.core.segment.SegmentStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,13 @@ final class LastBarTimes {
         window++;
       }
     }
+  }
+
+  /** Tells whether a segment can have a record of a last bar that has none on time so far. */
+  boolean needsSegment(WindowRange segmentWindows, SegmentStatistics segment) {
+    WindowRange shared = windows.intersect(segmentWindows);
+    return LongStream.range(shared.start(), shared.end())
+        .anyMatch(window -> needsRecords(window, segment));
   }
 
   private boolean needsRecords(long window, SegmentStatistics segment) {

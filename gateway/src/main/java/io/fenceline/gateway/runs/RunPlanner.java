@@ -41,12 +41,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,18 +73,19 @@ final class RunPlanner {
    */
   private static final long SWEEP_SEARCH_NANOS = 60 * Times.SECOND;
 
+  private record CheckedInputs(WindowRange windows, @Nullable Long startTime, List<String> notes) {}
+
   private final ClusterClients cluster;
   private final FlowBinder binder;
   private final InputTimes inputTimes;
-  private final SealReader sealReader;
+
   private final FlowClient flows;
 
-  RunPlanner(
-      ClusterClients cluster, FlowBinder binder, InputTimes inputTimes, SealReader sealReader) {
+  RunPlanner(ClusterClients cluster, FlowBinder binder, InputTimes inputTimes) {
     this.cluster = cluster;
     this.binder = binder;
     this.inputTimes = inputTimes;
-    this.sealReader = sealReader;
+
     flows = new FlowClient(cluster.node());
   }
 
@@ -94,26 +95,36 @@ final class RunPlanner {
    */
   List<Submission> planRuns(
       String owner,
-      Consumer<String> readCheck,
+      SubmissionReader.State state,
       RunRequest request,
       Map<String, List<Double>> grid) {
     checkOptions(request);
-    SealedInputs sealed =
-        request.mode() == Run.Mode.LIVE ? null : sealReader.readSeals(request.snapshotId(), null);
+    SealedInputs sealed = request.mode() == Run.Mode.LIVE ? null : state.createSealedInputs();
     DatasetLookup datasets = sealed == null ? new CurrentDatasets(cluster.catalog()) : sealed;
     String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
     List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
     IntFunction<BoundFlow> compiler =
         index ->
-            binder.compileFlow(owner, request.flow(), combinations.get(index), datasets, readCheck);
+            binder.compileFlow(
+                owner, request.flow(), combinations.get(index), datasets, state::checkReader);
     BiFunction<ContentHash, Integer, RunId> runIds =
         (flowId, index) -> cluster.gate().createRunId(flowId, owner, idempotencyKey + "/" + index);
     BoundFlow firstFlow = compiler.apply(0);
     RunId firstRunId = runIds.apply(firstFlow.plan().getFlowId(), 0);
     ContentHash sweepId = grid.isEmpty() ? null : createSweepId(firstRunId, request.flow());
     // An attempt starts this run first. The gate recognizes a later one that has overtaken it.
-    Optional<RunStatus> firstRun =
-        request.idempotencyKey() == null ? Optional.empty() : flows.findRun(firstRunId);
+    Future<Optional<RunStatus>> firstRunLookup =
+        request.idempotencyKey() == null
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : flows.startFindRun(firstRunId);
+    // The checks of a single run overlap the lookup. They change nothing, and a repeat ignores
+    // them.
+    Future<CheckedInputs> singleRunInputs =
+        grid.isEmpty()
+            ? CompletableFuture.supplyAsync(
+                () -> checkInputs(firstFlow, sealed, request), Runnable::run)
+            : null;
+    Optional<RunStatus> firstRun = Futures.await(firstRunLookup);
     if (firstRun.isPresent()) {
       List<RunStatus> runs =
           sweepId == null
@@ -171,8 +182,12 @@ final class RunPlanner {
             return new Submission.Repeat(existing.get());
           }
           SweepGroup group = groups.get(selectSweptParameters(flow, grid));
+          CheckedInputs inputs =
+              singleRunInputs == null
+                  ? checkInputs(flow, sealed, request)
+                  : Futures.await(singleRunInputs);
           return new Submission.NewRun(
-              createSpec(runId, owner, flow, sealed, request, sweep, group));
+              createSpec(runId, owner, flow, inputs, sealed, request, sweep, group));
         });
   }
 
@@ -253,6 +268,9 @@ final class RunPlanner {
   /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
   private static <T> List<T> mapConcurrently(int count, IntFunction<T> mapper) {
     List<T> results = new ArrayList<>(List.of(mapper.apply(0)));
+    if (count == 1) {
+      return results;
+    }
     try (ExecutorService threads =
         Executors.newFixedThreadPool(PLANNING_THREAD_COUNT, PLANNING_THREADS)) {
       List<Future<T>> futures =
@@ -272,14 +290,8 @@ final class RunPlanner {
     return (request.mode() == null || request.mode() == Run.Mode.BATCH) && !request.recompute();
   }
 
-  private RunSpec createSpec(
-      RunId runId,
-      String owner,
-      BoundFlow flow,
-      @Nullable SealedInputs sealed,
-      RunRequest request,
-      @Nullable RunGroup sweep,
-      @Nullable SweepGroup group) {
+  private CheckedInputs checkInputs(
+      BoundFlow flow, @Nullable SealedInputs sealed, RunRequest request) {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
@@ -298,6 +310,19 @@ final class RunPlanner {
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());
+    return new CheckedInputs(windows, checker.getStartTime(), checker.getNotes());
+  }
+
+  private RunSpec createSpec(
+      RunId runId,
+      String owner,
+      BoundFlow flow,
+      CheckedInputs inputs,
+      @Nullable SealedInputs sealed,
+      RunRequest request,
+      @Nullable RunGroup sweep,
+      @Nullable SweepGroup group) {
+    WindowRange windows = inputs.windows();
     if (sealed != null && !request.onSeal()) {
       new RevertChecker(cluster.catalog(), flows).checkUpstreams(flow, sealed, windows);
       flow.fixCalendars(cluster.calendars(), windows);
@@ -321,7 +346,7 @@ final class RunPlanner {
                     null);
     // Nothing proves that a plug-in gives the same values again.
     boolean isReproducible = flow.definition().plugins().isEmpty();
-    List<String> notes = new ArrayList<>(checker.getNotes());
+    List<String> notes = new ArrayList<>(inputs.notes());
     if (request.retain() != null && !isReproducible) {
       notes.add("The flow calls a plug-in, so its results never expire");
     }
@@ -347,7 +372,7 @@ final class RunPlanner {
                 links,
                 planned.describeSharedColumns(),
                 sweep == null ? null : sweep.groupId(),
-                checker.getStartTime(),
+                inputs.startTime(),
                 request.tags())),
         sweep,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode),

@@ -6,6 +6,8 @@ import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.TaskAttempt;
+import io.fenceline.cluster.PeriodicTask;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Records;
@@ -56,6 +58,7 @@ public final class RunRoutes implements RouteGroup {
   private final RunSupervisor supervisor;
   private final StreamNotes streamNotes;
   private final RunSearch search;
+  private final PeriodicTask calendarRefresh;
   private final DatasetGuard guard;
 
   public RunRoutes(
@@ -71,15 +74,21 @@ public final class RunRoutes implements RouteGroup {
     this.calendars = calendars;
     this.guard = guard;
     gate = cluster.gate();
+    calendarRefresh =
+        PeriodicTask.start(
+            "calendar-refresh",
+            CalendarClient.REFRESH_CHECK_INTERVAL,
+            cluster.calendars()::refreshEntries);
     search = new RunSearch(gate, flowRegistry);
     var admission = new OutputAdmission(cluster, usage);
     var sealReader = new SealReader(cluster.catalog());
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission, sealReader);
-    var planner = new RunPlanner(cluster, binder, inputTimes, sealReader);
+    var planner = new RunPlanner(cluster, binder, inputTimes);
     streamNotes = new StreamNotes(binder.getStoredFlows(), inputTimes);
     submissions =
         new RunSubmissionService(
             cluster,
+            new SubmissionReader(cluster, sealReader),
             planner,
             new VerificationPlanner(cluster, binder),
             new RunSubmitter(cluster, admission),
@@ -146,6 +155,7 @@ public final class RunRoutes implements RouteGroup {
   @Override
   public void close() {
     supervisor.close();
+    calendarRefresh.close();
   }
 
   public static RunApi.RunFlow describeFlow(RunSpec spec) {

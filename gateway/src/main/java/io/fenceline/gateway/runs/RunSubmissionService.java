@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -49,6 +48,7 @@ final class RunSubmissionService {
 
   private final ClusterClients cluster;
   private final GateClient gate;
+  private final SubmissionReader reader;
   private final RunPlanner planner;
   private final VerificationPlanner verifications;
   private final RunSubmitter submitter;
@@ -64,6 +64,7 @@ final class RunSubmissionService {
 
   RunSubmissionService(
       ClusterClients cluster,
+      SubmissionReader reader,
       RunPlanner planner,
       VerificationPlanner verifications,
       RunSubmitter submitter,
@@ -73,6 +74,7 @@ final class RunSubmissionService {
       DatasetGuard guard,
       Previews previews) {
     this.cluster = cluster;
+    this.reader = reader;
     this.planner = planner;
     this.verifications = verifications;
     this.submitter = submitter;
@@ -139,7 +141,9 @@ final class RunSubmissionService {
     Submission submission =
         verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
-    var batch = new Batch(call, List.of(submission), openFence(call, List.of()), List.of());
+    RequestFence fence =
+        AuditLog.createUnrecordedFence(cluster.node().getGroupClient(), call, List.of());
+    var batch = new Batch(call, List.of(submission), fence, List.of());
     return admitRuns(submitter.startAdmission(user), batch, false).getFirst();
   }
 
@@ -150,9 +154,8 @@ final class RunSubmissionService {
    */
   private Batch planBatch(HttpCall call, RunRequest request, Map<String, List<Double>> grid) {
     Principal user = call.getPrincipal();
-    Future<Consumer<String>> readCheck = Futures.startAsync(() -> guard.createReadCheck(user));
-    List<Submission> submissions =
-        planner.planRuns(user.name(), name -> Futures.await(readCheck).accept(name), request, grid);
+    SubmissionReader.State state = reader.startRead(call, request.snapshotId());
+    List<Submission> submissions = planner.planRuns(user.name(), state, request, grid);
     List<RunSpec> specs = listNewSpecs(submissions);
     // Refuses an attempt that its repeat has overtaken, whatever flow ids the two resolve to.
     List<String> keyTargets =
@@ -160,15 +163,14 @@ final class RunSubmissionService {
                 && specs.stream().anyMatch(RunSubmissionService::canUndoStop)
             ? List.of("submission\n" + user.name() + "\n" + request.idempotencyKey())
             : List.of();
-    List<String> targets =
-        grid.isEmpty() && !specs.isEmpty() && !request.preview()
-            ? listTargets(getFlow(user.name(), specs.getFirst().metadata()), keyTargets)
-            : keyTargets;
-    return new Batch(call, submissions, openFence(call, targets), keyTargets);
-  }
-
-  private RequestFence openFence(HttpCall call, List<String> targets) {
-    return AuditLog.createUnrecordedFence(cluster.node().getGroupClient(), call, targets);
+    List<String> targets = keyTargets;
+    if (!specs.isEmpty() && !request.preview()) {
+      NamedFlow flow = getFlow(user.name(), specs.getFirst().metadata());
+      flowRegistry.prefetchVersions(
+          flow, specs.stream().map(spec -> spec.flow().flowId()).toList());
+      targets = grid.isEmpty() ? listTargets(flow, keyTargets) : keyTargets;
+    }
+    return new Batch(call, submissions, state.openFence(targets), keyTargets);
   }
 
   private List<RunStatus> admitRuns(
@@ -285,6 +287,7 @@ final class RunSubmissionService {
     RunStatus lastRun = runs.getLast();
     if (Previews.findPreviewWindows(lastRun) == null) {
       NamedFlow flow = getFlow(lastRun.owner(), lastRun.metadata());
+      batch.fence().advanceCheckTime(reader.getLastLogTime());
       flowRegistry.registerRuns(
           flow,
           runs,

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.RetryAfterException;
+import io.fenceline.core.Times;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.protocol.gate.RunSpec;
@@ -16,15 +17,21 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Admits planned runs against capacity and quotas, and submits each at most once. Thread-safe. */
 final class RunSubmitter {
   /** The queue can shrink faster than estimated, such as when workers are added. */
   private static final long MAX_DELAY_SECONDS = 15;
 
+  /** The scheduler computes its load no more often, so the submissions of this time share it. */
+  private static final long LOAD_READ_INTERVAL_NANOS = 25 * Times.MILLISECOND;
+
   private final GateClient gate;
   private final OutputAdmission output;
   private final RunQuotas quotas;
+  private @Nullable Future<ClusterLoad> lastLoadRead;
+  private long lastLoadReadNanos;
 
   RunSubmitter(ClusterClients cluster, OutputAdmission output) {
     this.output = output;
@@ -37,13 +44,22 @@ final class RunSubmitter {
       Principal user, Future<ClusterLoad> load, Supplier<RunQuotas.Usage> usage) {}
 
   AdmissionState startAdmission(Principal user) {
-    Future<ClusterLoad> load = Futures.startAsync(gate::getClusterLoad);
+    Future<ClusterLoad> load = getOrStartLoadRead();
     Supplier<RunQuotas.Usage> usageReader = () -> quotas.readUsage(user.name());
     if (user.quota().maxActiveRuns() == null) {
       return new AdmissionState(user, load, usageReader);
     }
     Future<RunQuotas.Usage> usage = Futures.startAsync(usageReader);
     return new AdmissionState(user, load, () -> Futures.await(usage));
+  }
+
+  private synchronized Future<ClusterLoad> getOrStartLoadRead() {
+    long nowNanos = System.nanoTime();
+    if (lastLoadRead == null || nowNanos - lastLoadReadNanos > LOAD_READ_INTERVAL_NANOS) {
+      lastLoadRead = Futures.startAsync(gate::getClusterLoad);
+      lastLoadReadNanos = nowNanos;
+    }
+    return lastLoadRead;
   }
 
   /** Calls {@code submitter}, unless the runs fit no worker or exceed the user's quota. */

@@ -64,7 +64,7 @@ record SealFollower(
 
   private SealedInputs readSeals(RunStatus run) {
     return sealReader.readSeals(
-        null, List.copyOf(storedFlows.getFlow(run.runId().text()).definition().listSourceNames()));
+        List.copyOf(storedFlows.getFlow(run.runId().text()).definition().listSourceNames()));
   }
 
   private BoundFlow bindInputs(RunStatus run, SealedInputs sealed) {

@@ -8,6 +8,8 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.record.Schema;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetSeal;
+import io.fenceline.protocol.catalog.Snapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +32,16 @@ final class SealReader {
     this.catalog = catalog;
   }
 
-  /** Reads the datasets {@code names}, or all if it is null, at one instant. */
-  SealedInputs readSeals(@Nullable ContentHash snapshotId, @Nullable List<String> names) {
+  /** Reads the newest seals of the datasets {@code names} at one instant. */
+  SealedInputs readSeals(List<String> names) {
+    return createInputs(catalog.call(new CatalogQuery.ListSeals(names)), null);
+  }
+
+  SealedInputs createInputs(List<DatasetSeal> seals, @Nullable Snapshot snapshot) {
     return new SealedInputs(
         catalog,
-        snapshotId,
-        names,
+        seals,
+        snapshot,
         seal ->
             schemas.get(
                 new SchemaKey(seal.current().name(), seal.snapshotId(), seal.sealTime()),

@@ -2,7 +2,6 @@ package io.fenceline.gateway.runs;
 
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.datasets.Snapshots;
@@ -33,16 +32,14 @@ final class SealedInputs implements DatasetLookup {
 
   SealedInputs(
       CatalogClient catalog,
-      @Nullable ContentHash snapshotId,
-      @Nullable List<String> names,
+      List<DatasetSeal> sealList,
+      @Nullable Snapshot snapshot,
       Function<DatasetSeal, Schema> schemaReader) {
     this.schemaReader = schemaReader;
     this.catalog = catalog;
-    var sealList = catalog.send(new CatalogQuery.ListSeals(names));
-    snapshot = snapshotId == null ? null : catalog.call(new CatalogQuery.GetSnapshot(snapshotId));
+    this.snapshot = snapshot;
     seals =
-        Futures.await(sealList).stream()
-            .collect(Collectors.toMap(seal -> seal.current().name(), seal -> seal));
+        sealList.stream().collect(Collectors.toMap(seal -> seal.current().name(), seal -> seal));
   }
 
   @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
@@ -35,6 +37,9 @@ class InputTimesTest {
           new FakeManifestReader(segments.keySet()),
           segment -> {
             loadCount.incrementAndGet();
+            if (!segments.containsKey(segment)) {
+              throw new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The segment is retired");
+            }
             return segments.get(segment);
           });
 
@@ -113,6 +118,53 @@ class InputTimesTest {
     assertThat(findLateBars.apply(Times.SECOND).getLateBarCount()).isZero();
     assertThat(findLateBars.apply(0).getLateBarCount()).isEqualTo(2);
     assertThat(findLateBars.apply(0).getRequiredDelay()).isEqualTo(Times.SECOND);
+  }
+
+  @Test
+  void readsAnOverlappingSegmentOnlyIfABarHasNoRecordOnTime() {
+    createDataset(row -> (row + 1) * Times.SECOND);
+    DatasetInfo ticks = createDataset(row -> (row + 1) * Times.SECOND + 1);
+    var windows = new WindowRange(0, 24);
+
+    LateBars onTime =
+        inputTimes.findLateBars(
+            ticks, List.of("K0"), new Schedule(null, Times.HOUR, Times.HOUR, Times.HOUR), windows);
+    assertThat(onTime.getBarCount()).isEqualTo(1);
+    assertThat(loadCount).hasValue(1);
+
+    LateBars late =
+        inputTimes.findLateBars(
+            ticks, List.of("K0"), new Schedule(null, Times.HOUR, Times.HOUR, 0), windows);
+    assertThat(late.getRequiredDelay()).isEqualTo(Times.SECOND);
+    assertThat(loadCount).hasValue(3);
+  }
+
+  @Test
+  void samplesTwoRangesOfASmallSegmentWithOneLoad() {
+    statedByteCount = 1 << 10;
+    DatasetInfo ticks = createDataset(row -> (row + 1) * Times.SECOND);
+
+    assertThat(inputTimes.sampleRange(ticks, 0, Times.SECOND))
+        .extracting(SegmentTimes.Sample::key)
+        .containsOnly("K0");
+    assertThat(inputTimes.sampleRange(ticks, Times.SECOND, 2 * Times.SECOND))
+        .extracting(SegmentTimes.Sample::key)
+        .containsOnly("K1");
+    assertThat(loadCount).hasValue(1);
+  }
+
+  @Test
+  void usesACachedSegmentListUntilACompactionHasRetiredOneOfItsSegments() {
+    DatasetInfo ticks = createDataset(row -> (row + 1) * Times.SECOND);
+    inputTimes.sampleRange(ticks, 0, Times.SECOND);
+    segments.clear();
+    statedByteCount++;
+    createDataset(row -> (row + 1) * Times.SECOND);
+
+    assertThat(inputTimes.sampleRange(ticks, Times.SECOND, 2 * Times.SECOND))
+        .extracting(SegmentTimes.Sample::key)
+        .containsOnly("K1");
+    assertThat(loadCount).as("the first load, the retired segment and its successor").hasValue(3);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.keys;
 
-import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.segment.RecordIndex;
@@ -67,20 +66,10 @@ record StoredKeyScanner(IngestContext context, ContentHash datasetId)
   }
 
   private StringTable readKeyPart(SegmentRef segment) {
-    SegmentIndex.Reference reference = segment.statistics().index();
-    if (reference == null) {
+    if (segment.statistics().index() == null) {
       return context.loadSegment(segment).getKeys();
     }
-    var range =
-        new ByteRange(segment.blob().byteCount() - reference.byteCount(), reference.byteCount());
-    byte[] index =
-        context
-            .blobs()
-            .readRanges(
-                segment.blob(),
-                List.of(range),
-                bytes -> ContentHash.of(bytes).equals(reference.contentHash()));
-    SegmentIndex.Part part = new SegmentIndex(index).getKeyPart();
+    SegmentIndex.Part part = context.blobs().readSegmentIndex(segment).getKeyPart();
     return new StringTable(
         MemorySegment.ofArray(
             context.blobs().readRanges(segment.blob(), part.ranges(), part::hasContent)));
