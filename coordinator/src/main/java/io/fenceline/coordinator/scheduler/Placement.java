@@ -13,7 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
 final class Placement {
-  private static final double MAX_TINY_TASK_NANOS = 10e6;
+  /** Beside each slot, a worker has this many shares for tiny tasks. */
+  static final int SHARES_PER_SLOT = 8;
+
+  /** The work of one share. */
+  private static final double SHARE_NANOS = 5e6;
+
+  private static final int MAX_TINY_SHARE_COUNT = SHARES_PER_SLOT / 2;
 
   final RunDemand run;
   final WorkerState worker;
@@ -32,6 +38,9 @@ final class Placement {
    * commit.
    */
   final int slotCount;
+
+  /** What a task without a slot takes instead, or 0. */
+  final int shareCount;
 
   private long lastReportNanos;
   private long workUnitCount;
@@ -71,15 +80,18 @@ final class Placement {
             ? TaskSizer.chooseParallelism(run, windows, worker.getSlotCount())
             : TaskSizer.Parallelism.NONE;
     int freeSlotCount = worker.getSlotCount() - worker.usedSlots.getCount(slotClass);
-    boolean isTiny =
-        kind == TaskKind.RANGE
-            && run.burst.sampleCount > 0
-            && run.estimateTaskNanos(windows) < MAX_TINY_TASK_NANOS;
-    slotCount =
-        isTiny && freeSlotCount == 1 && worker.acceptsTaskWithoutSlot()
-            ? 0
-            : Math.clamp(freeSlotCount, 1, parallelism.threadCount());
+    shareCount = freeSlotCount == 1 ? computeShareCount() : 0;
+    slotCount = shareCount > 0 ? 0 : Math.clamp(freeSlotCount, 1, parallelism.threadCount());
     lastReportNanos = startNanos;
+  }
+
+  /** Returns 0 unless the task is measured to be tiny, and its worker has the shares. */
+  private int computeShareCount() {
+    if (kind != TaskKind.RANGE || run.burst.sampleCount == 0) {
+      return 0;
+    }
+    int count = Math.max(1, (int) Math.ceil(run.estimateTaskNanos(windows) / SHARE_NANOS));
+    return count <= MAX_TINY_SHARE_COUNT && worker.hasFreeShares(count) ? count : 0;
   }
 
   /** Starts counting against the worker's capacity and the owner's share. */

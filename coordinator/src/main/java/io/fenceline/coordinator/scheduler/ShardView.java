@@ -184,16 +184,17 @@ final class ShardView {
     if (!batch.reservations.isEmpty()) {
       grantLatency.addSample(nowNanos - batch.reservations.getLast().startNanos);
     }
-    for (Placement reservation : batch.reservations) {
-      reservation.detach();
-      reservedTaskIds.remove(reservation.taskId);
-    }
-    batch.revokedAttempts.forEach(placement -> placement.isRevoking = false);
+    // An attempt that does not find its reservation counts as adopted, and corrects no estimate.
     if (update == null) {
       isReachable = false;
     } else {
       applyUpdate(update, nowNanos);
     }
+    for (Placement reservation : batch.reservations) {
+      reservation.detach();
+      reservedTaskIds.remove(reservation.taskId);
+    }
+    batch.revokedAttempts.forEach(placement -> placement.isRevoking = false);
   }
 
   private Map<Long, WaitingTask> getWaitingTasks(TaskKind kind) {

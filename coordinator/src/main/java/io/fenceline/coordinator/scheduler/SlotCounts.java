@@ -8,12 +8,14 @@ import java.util.Arrays;
 final class SlotCounts {
   private final int[] counts = new int[SlotClass.values().length];
 
+  private int total;
+
   int getCount(SlotClass slotClass) {
     return counts[slotClass.ordinal()];
   }
 
   int getTotal() {
-    return Arrays.stream(counts).sum();
+    return total;
   }
 
   int getMaxCount() {
@@ -27,5 +29,6 @@ final class SlotCounts {
 
   void addSlots(SlotClass slotClass, int count) {
     counts[slotClass.ordinal()] += count;
+    total += count;
   }
 }

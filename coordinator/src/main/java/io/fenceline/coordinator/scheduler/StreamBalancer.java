@@ -116,12 +116,11 @@ final class StreamBalancer {
   /** Returns whether {@code target} has the standby of {@code stream} afterwards. */
   private boolean moveStandby(Placement stream, WorkerState target, long nowNanos) {
     RunId runId = getRunId(stream);
-    if (!target.standbys.planned.containsKey(runId)
-        && WorkerPool.canRunStandby(target, stream, nowNanos)) {
+    if (!target.standbys.isInPlan(runId) && WorkerPool.canRunStandby(target, stream, nowNanos)) {
       workers.listWorkers().forEach(worker -> worker.removeStandby(runId));
       target.addStandby(stream);
     }
-    return target.standbys.planned.containsKey(runId);
+    return target.standbys.isInPlan(runId);
   }
 
   private boolean tryEndMove(Move move, long nowNanos) {
@@ -136,7 +135,7 @@ final class StreamBalancer {
     boolean isReady =
         elapsedNanos >= MIN_MOVE_NANOS
             && move.target.canRunStream(stream.run.getSizedFlow())
-            && move.target.standbys.reportedRunIds.contains(getRunId(stream))
+            && move.target.standbys.isReported(getRunId(stream))
             && stream.run.hasReadyStandby(nowNanos);
     if (isReady) {
       revoker.accept(stream, REASON);

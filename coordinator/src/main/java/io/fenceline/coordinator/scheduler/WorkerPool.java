@@ -337,7 +337,7 @@ final class WorkerPool {
             needsSpare
                 || !worker.isSpare()
                 || worker.getStreamCount() > 0
-                || worker.standbys.reportedRunIds.contains(task.runId()))
+                || worker.standbys.isReported(task.runId()))
         .min(
             Comparator.comparingDouble(worker ->
                 computeStreamCost(worker, flow, task.runId(), sharingNanos)
@@ -389,7 +389,7 @@ final class WorkerPool {
             + (worker.streamLoad.hasStreamOn(flow.inputKey()) ? 0 : sharingNanos);
     return loadNanos / StreamLoad.FULL_STREAM_NANOS
         + (worker.isSpare() ? SPARE_PENALTY : 0)
-        - (worker.standbys.reportedRunIds.contains(runId) ? STANDBY_BONUS : 0);
+        - (worker.standbys.isReported(runId) ? STANDBY_BONUS : 0);
   }
 
   private static double computePenalty(WorkerState worker, FlowDescriptor flow, Task task) {

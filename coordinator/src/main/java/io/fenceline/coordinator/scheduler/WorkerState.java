@@ -27,7 +27,6 @@ final class WorkerState {
 
   private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
   private static final int WARM_TASK_COUNT = 30;
-  private static final int SLOTLESS_TASKS_PER_SLOT = 3;
 
   /** Longer tasks give their cores to short ones, but share the link and the collector. */
   private static final double YIELDING_SLOT_WEIGHT = 0.25;
@@ -77,7 +76,7 @@ final class WorkerState {
   private @Nullable SlotClass firstMemoryWaiterClass;
 
   private int rollUpCount;
-  private int slotlessTaskCount;
+  private int usedShareCount;
   private int streamCount;
 
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
@@ -107,7 +106,7 @@ final class WorkerState {
     drainStartNanos = isDraining ? drainStartNanos : nowNanos;
     isDraining = poll.isDraining();
     directives.reportsSpare = poll.isSpare();
-    standbys.reportedRunIds = Set.copyOf(poll.standbyRunIds());
+    standbys.recordReport(poll.standbyRunIds());
     poll.receivedLeases().forEach(directives.undeliveredAttempts::remove);
     onChange.accept(this);
   }
@@ -186,7 +185,7 @@ final class WorkerState {
   /** Returns whether it has nothing placed on it, and has not been heard of for long. */
   boolean isForgettable(long nowNanos) {
     return (health.isDisconnected() || !isRegistered)
-        && usedSlots.getTotal() + slotlessTaskCount + streamCount == 0
+        && usedSlots.getTotal() + usedShareCount + streamCount == 0
         && health.getSilenceNanos(nowNanos) > POLL_TIMEOUT_NANOS;
   }
 
@@ -255,14 +254,14 @@ final class WorkerState {
 
   void addStandby(Placement stream) {
     Assignment primary = stream.toAssignment();
-    standbys.planned.put(primary.run().runId(), primary);
+    standbys.addToPlan(primary);
     resizeStandby(stream.run);
     addStandbyUsage(primary.run().flow(), 1);
   }
 
   /** Counts the standby of {@code run}, if it has one, with the run's present size. */
   void resizeStandby(RunDemand run) {
-    if (standbys.planned.containsKey(run.spec.runId())) {
+    if (standbys.isInPlan(run.spec.runId())) {
       memory.setStandbyBytes(run.spec.runId(), run.getSizedFlow().cost().getStandbyMemoryBytes());
     }
   }
@@ -279,7 +278,7 @@ final class WorkerState {
   }
 
   void removeStandby(RunId runId) {
-    Assignment primary = standbys.planned.remove(runId);
+    Assignment primary = standbys.removeFromPlan(runId);
     if (primary != null) {
       memory.setStandbyBytes(runId, 0);
       addStandbyUsage(primary.run().flow(), -1);
@@ -331,11 +330,12 @@ final class WorkerState {
   }
 
   boolean hasWork() {
-    return usedSlots.getTotal() + slotlessTaskCount + streamCount > 0 || memory.hasStandbys();
+    return usedSlots.getTotal() + usedShareCount + streamCount > 0 || memory.hasStandbys();
   }
 
-  boolean acceptsTaskWithoutSlot() {
-    return slotlessTaskCount < SLOTLESS_TASKS_PER_SLOT * getSlotCount();
+  /** See {@link Placement#shareCount}. */
+  boolean hasFreeShares(int count) {
+    return usedShareCount + count <= Placement.SHARES_PER_SLOT * getSlotCount();
   }
 
   /** Returns the used slots of the busiest class. */
@@ -345,8 +345,8 @@ final class WorkerState {
 
   /** Returns the load of its slots, halfway through adding a task, and of its streams. */
   double getLoad() {
-    double slotlessCount = (double) slotlessTaskCount / (SLOTLESS_TASKS_PER_SLOT + 1);
-    return (usedSlots.getTotal() + slotlessCount + 0.5) / Math.max(1, getSlotCount())
+
+    return (usedSlots.getTotal() + countSharedSlots() + 0.5) / Math.max(1, getSlotCount())
         + streamLoad.getWindowNanos() / StreamLoad.FULL_STREAM_NANOS;
   }
 
@@ -354,8 +354,12 @@ final class WorkerState {
   double getSlotLoad(SlotClass slotClass) {
     int shortCount = usedSlots.getCount(SlotClass.SHORT);
     double weight = slotClass == SlotClass.SHORT ? YIELDING_SLOT_WEIGHT : 1;
-    return (shortCount + weight * (usedSlots.getTotal() - shortCount) + 0.5)
+    return (shortCount + weight * (usedSlots.getTotal() - shortCount + countSharedSlots()) + 0.5)
         / Math.max(1, getSlotCount());
+  }
+
+  private double countSharedSlots() {
+    return (double) usedShareCount / Placement.SHARES_PER_SLOT;
   }
 
   int getRollUpCount() {
@@ -406,7 +410,7 @@ final class WorkerState {
     if (placement.usesSlot()) {
       usedSlots.addSlots(placement.slotClass, count * placement.slotCount);
 
-      slotlessTaskCount += placement.slotCount == 0 ? count : 0;
+      usedShareCount += count * placement.shareCount;
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;

@@ -99,19 +99,28 @@ class FairnessTest {
     }
   }
 
-  @Test
-  void fourTasksShareEachSlotOnceTheyAreMeasuredToBeTiny() {
+  /** A worker of 4 slots has 32 shares of 5 ms. Each window takes a millisecond. */
+  @ParameterizedTest
+  @CsvSource({"2, 36", "12, 14"})
+  void tasksGetSharesByTheirWorkOnceTheyAreMeasuredToBeTiny(int windowCount, int taskCount) {
     cluster.addWorkers(1, 4);
 
-    for (int index = 0; index < 40; index++) {
-      cluster.submitBatch("script", 2);
+    for (int index = 0; index < 60; index++) {
+      cluster.submitBatch("script", windowCount);
     }
     assertThat(listTasks("script")).hasSize(4);
 
     cluster.finishTask(listTasks("script").getFirst());
     cluster.advanceMillis(1_500);
 
-    assertThat(listTasks("script")).hasSize(16);
+    assertThat(listTasks("script")).hasSize(taskCount);
+  }
+
+  @Test
+  void taskIsMeasuredIfItsGrantArrivesOnlyWithTheReplyToItsDispatch() {
+    cluster.isWatchWaiting = false;
+
+    tasksGetSharesByTheirWorkOnceTheyAreMeasuredToBeTiny(2, 36);
   }
 
   @Test

@@ -99,6 +99,7 @@ final class SchedulerFixture {
   Function<Assignment, PhaseTimes> measureTask =
       task -> createWork((long) task.run().flow().cost().estimateTaskNanos(task.windows()));
   Duration grantLatency = Duration.ZERO;
+  boolean isWatchWaiting = true;
   private int runCount;
 
   SchedulerFixture() {
@@ -278,7 +279,9 @@ final class SchedulerFixture {
         GateFixture shard = getShard(dispatch.groupId());
         WorkUpdate reply = shard.call(dispatch);
         // A shard answers a waiting watch before the dispatch.
-        watchShard(shard);
+        if (isWatchWaiting) {
+          watchShard(shard);
+        }
         scheduler.completeDispatch(dispatch.groupId(), reply);
       }
     }
