@@ -133,8 +133,12 @@ public final class ResumedSource implements BarSource {
   public void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows) {
     source.readRestatedBars(aggregateIndex, firstBar, step, rows);
     for (int index = 0; index < rows.length && !globalIndexes.get(aggregateIndex); index++) {
-      System.arraycopy(rows[index], 0, sourceRow, 0, slotsBySourceSlot.size());
-      scatterSourceRow(rows[index]);
+      if (hasSourceSlots) {
+        Rows.fillValues(rows[index], slotsBySourceSlot.size(), keys.size(), Double.NaN);
+      } else {
+        System.arraycopy(rows[index], 0, sourceRow, 0, slotsBySourceSlot.size());
+        scatterSourceRow(rows[index]);
+      }
     }
   }
 

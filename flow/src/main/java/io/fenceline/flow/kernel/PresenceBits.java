@@ -81,9 +81,9 @@ public final class PresenceBits {
 
   /**
    * Equals {@link #expandRow} with the bits {@code words}, into {@code row} from {@code offset} on.
-   * {@code values} needs a spare vector.
+   * {@code values} needs a spare vector. Returns the number of values that it took.
    */
-  public static void expandValues(
+  public static int expandValues(
       double[] values, long[] words, double[] row, int offset, int width) {
     int count = 0;
     if (CAN_COMPRESS) {
@@ -102,5 +102,6 @@ public final class PresenceBits {
             ((words[index >>> 6] >>> index) & 1) == 0 ? Double.NaN : values[count++];
       }
     }
+    return count;
   }
 }

@@ -28,6 +28,7 @@ public final class BlockBarSource implements TileSource {
   private final FragmentBlocks blocks;
   private final KeyBucket bucket;
   private final SourceKeys keys;
+  private final RowCompressor compressor;
   private final StringDictionary strings = new StringDictionary();
 
   /** For each aggregate and then each column, a series for each bucket. */
@@ -48,12 +49,13 @@ public final class BlockBarSource implements TileSource {
     this.blocks = blocks;
     this.bucket = bucket;
     keys = new SourceKeys(plan, blocks, bucket);
+    compressor = new RowCompressor(keys.getKeyCount());
     Map<ContentHash, BlockSeries> aggregateSeries = new HashMap<>();
     for (Node.Aggregate aggregate : plan.getAggregates()) {
       seriesByIndex.add(
           List.of(
               aggregateSeries.computeIfAbsent(
-                  aggregate.contentId(), _ -> new BlockSeries(keys.getKeyCount()))));
+                  aggregate.contentId(), _ -> new BlockSeries(keys.getKeyCount(), compressor))));
     }
     for (int groupIndex = 0; groupIndex < blocks.groups().size(); groupIndex++) {
       Iterator<BarBlock> groupBlocks = blocks.barBlocks().get(groupIndex).iterator();
@@ -75,7 +77,7 @@ public final class BlockBarSource implements TileSource {
 
   private BlockSeries createColumnSeries(List<BarBlock> blocks, int nodeId) {
     boolean isGlobal = plan.getTyping(nodeId).global();
-    var series = new BlockSeries(isGlobal ? 1 : keys.getKeyCount());
+    var series = new BlockSeries(isGlobal ? 1 : keys.getKeyCount(), compressor);
     blocks.forEach(block ->
         series.addBlock(
             block.selectPartitions(KeyBucket.ALL),

@@ -148,6 +148,12 @@ final class BlockPartition {
     rows.readValues(rowStarts.getInt((int) (bar - firstBar)), target, offset, keyCount);
   }
 
+  /** Copies the values of the mapped keys of a bar that {@link #isDense}, in native memory. */
+  void compressDenseRow(long bar, SlotMap map, int[] scratch, double[] values) {
+    rows.compressValues(
+        rowStarts.getInt((int) (bar - firstBar)), keyCount, map.keyWords, scratch, values);
+  }
+
   /** Returns one of the steps that have revisions, or {@link Long#MAX_VALUE} after the last. */
   long getRevisionStep(int stepIndex) {
     return stepIndex < steps.getIntCount() ? firstBar + steps.getInt(stepIndex) : Long.MAX_VALUE;

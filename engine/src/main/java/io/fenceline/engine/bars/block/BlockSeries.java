@@ -59,6 +59,11 @@ final class BlockSeries {
     private final MappedPartition[] partitions;
     private final int mappedKeyCount;
 
+    /** Whether a {@link RowCompressor} reads its dense rows. */
+    private final boolean isCompressed;
+
+    private long @Nullable [] slotWords;
+
     // Most reads continue the last one, and find no revision in most blocks.
     private long unreadStep = Long.MIN_VALUE;
     private long nextRevisionStep;
@@ -67,6 +72,7 @@ final class BlockSeries {
       this.partitions = partitions;
       block = partitions[0].block;
       mappedKeyCount = Stream.of(partitions).mapToInt(each -> each.map.slots.length).sum();
+      isCompressed = partitions.length == 1 && RowCompressor.isApplicable(block, partitions[0].map);
     }
 
     /** Tells whether {@code bar} has many cells that have slots, and is not one dense row. */
@@ -94,6 +100,13 @@ final class BlockSeries {
       }
     }
 
+    void compressBar(long bar, RowCompressor compressor, double[] row) {
+      if (slotWords == null) {
+        slotWords = compressor.computeSlotWords(partitions[0].map);
+      }
+      compressor.readBar(block, bar, partitions[0].map, slotWords, row);
+    }
+
     void readRevisions(long firstStep, long lastStep, long minBar, RevisionSink sink) {
       boolean isContinued = firstStep == unreadStep;
       unreadStep = Math.max(firstStep, lastStep + 1);
@@ -112,6 +125,7 @@ final class BlockSeries {
   }
 
   private final int slotCount;
+  private final RowCompressor compressor;
   private final List<MappedBlock> blocks = new ArrayList<>();
 
   /** For cumulative blocks, the last bar that was read, from which the next one follows. */
@@ -122,7 +136,8 @@ final class BlockSeries {
   private @Nullable PartitionJoiner joiner;
   private @Nullable MappedBlock joinedBlock;
 
-  BlockSeries(int slotCount) {
+  BlockSeries(int slotCount, RowCompressor compressor) {
+    this.compressor = compressor;
     this.slotCount = slotCount;
   }
 
@@ -189,6 +204,10 @@ final class BlockSeries {
     if (mapped != null && mapped.block.isCumulative()) {
       moveCurrentRow(mapped, bar);
       System.arraycopy(currentRow, 0, row, 0, slotCount);
+      return;
+    }
+    if (mapped != null && mapped.isCompressed && mapped.isDense(bar)) {
+      mapped.compressBar(bar, compressor, row);
       return;
     }
     if (mapped != null && mapped.benefitsFromJoin(bar)) {

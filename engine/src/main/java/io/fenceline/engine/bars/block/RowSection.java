@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.flow.kernel.NativeRows;
 import io.fenceline.flow.kernel.Decimals;
 import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
@@ -26,12 +27,18 @@ final class RowSection {
   record Packed(long divisor, int[] codes, long[] bitmaps) {}
 
   private final BlockSection words;
+
+  /** The words, unless they are on the heap. It has one class also for a mapped file. */
+  private final MemorySegment nativeWords;
+
   private final BlockSection bitmaps;
   private final double divisor;
   private final int bitmapLength;
 
+  @SuppressWarnings("restricted")
   RowSection(MemorySegment words, MemorySegment bitmaps, long divisor, int keyCount) {
     this.words = new BlockSection(words);
+    nativeWords = words.isNative() ? words.reinterpret(words.byteSize()) : MemorySegment.NULL;
     this.bitmaps = new BlockSection(bitmaps);
     this.divisor = (double) divisor;
     bitmapLength = Math.ceilDiv(keyCount, Long.SIZE);
@@ -113,6 +120,17 @@ final class RowSection {
       }
       Decimals.decodeValues(scratch.codes, divisor, scratch.values, 0, length);
       Rows.scatterValues(scratch.values, targetIndexes, start, target, length);
+    }
+  }
+
+  /** Copies those of the {@code length} values from {@code index} on whose bit is set. */
+  void compressValues(int index, int length, long[] bits, int[] scratch, double[] target) {
+    if (isPacked()) {
+      int count =
+          NativeRows.compressInts(nativeWords, (long) Integer.BYTES * index, length, bits, scratch);
+      Decimals.decodeValues(scratch, divisor, target, 0, count);
+    } else {
+      NativeRows.compressDoubles(nativeWords, (long) Double.BYTES * index, length, bits, target);
     }
   }
 

@@ -41,6 +41,7 @@ public final class ScalarKernels {
               "LogarithmKernel",
               "LogicKernels",
               "MomentStatistic",
+              "NativeRows",
               "PresenceBits",
               "RankCodes",
               "Regression",

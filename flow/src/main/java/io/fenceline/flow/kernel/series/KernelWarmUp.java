@@ -1,5 +1,8 @@
 package io.fenceline.flow.kernel.series;
 
+import io.fenceline.flow.kernel.NativeRows;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import io.fenceline.flow.kernel.Decimals;
 import io.fenceline.flow.kernel.ExactSum;
 import io.fenceline.flow.kernel.Lanes;
@@ -81,6 +84,9 @@ public final class KernelWarmUp {
     tileParts.add(createTileParts(2, moments, false, row));
     var presence = new PresenceBits();
     int[] codes = new int[WIDTH];
+    MemorySegment memory = Arena.ofAuto().allocate(4L * WIDTH * Double.BYTES);
+    double[] compressedValues = new double[4 * WIDTH + NativeRows.SPARE_COUNT];
+    int[] compressedCodes = new int[compressedValues.length];
     var barMoments = new BarMoments(arguments.length);
     var summarizer = new BarSummarizer(arguments.length);
     var network = new SortingNetwork(11);
@@ -131,6 +137,11 @@ public final class KernelWarmUp {
       Rows.divideRows(row, row, state[0], WIDTH - round % 2);
       single.summarizeSample(variables, 2 + round % (WIDTH - 2));
       regression.predictFromFirstSample(variables, state[0], WIDTH - round % 2);
+      if (Lanes.IS_WIDE) {
+        int length = 4 * WIDTH - round % 2;
+        NativeRows.compressDoubles(memory, 0, length, WORDS, compressedValues);
+        NativeRows.compressInts(memory, 0, length, WORDS, compressedCodes);
+      }
       rankCodes.encodeRanks(row, WIDTH);
       rankCodes.decodeRanks(state[0]);
       TopKernel.findBoundary(row, state[0], round % 2);
