@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.flow.kernel.NativeRows;
 import io.fenceline.flow.kernel.Decimals;
+import io.fenceline.flow.kernel.NativeRows;
 import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;

@@ -1,15 +1,15 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.flow.kernel.NativeRows;
-import java.util.BitSet;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.NativeRows;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,7 +67,10 @@ class RowCompressorTest {
       long[] bits = random.longs(Math.ceilDiv(length, Long.SIZE)).toArray();
       var section =
           new RowSection(
-              Arena.ofAuto().allocateFrom(ValueLayout.JAVA_INT, codes), MemorySegment.NULL, 100, length);
+              Arena.ofAuto().allocateFrom(ValueLayout.JAVA_INT, codes),
+              MemorySegment.NULL,
+              100,
+              length);
       double[] actual = new double[length + NativeRows.SPARE_COUNT];
 
       section.compressValues(start, length, bits, new int[actual.length], actual);

@@ -1,8 +1,5 @@
 package io.fenceline.flow.kernel.series;
 
-import io.fenceline.flow.kernel.NativeRows;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
 import io.fenceline.flow.kernel.Decimals;
 import io.fenceline.flow.kernel.ExactSum;
 import io.fenceline.flow.kernel.Lanes;
@@ -10,6 +7,7 @@ import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
+import io.fenceline.flow.kernel.NativeRows;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.RankCodes;
@@ -21,6 +19,8 @@ import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BarSummarizer;
 import io.fenceline.flow.operator.Scope;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

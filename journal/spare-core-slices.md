@@ -1,0 +1,49 @@
+# Slices for spare cores, and what is left in the row graph
+
+## Problem
+
+On an idle host of 32 vCPUs, a typical interactive run of the desk evaluated for 47 ms and the slowest 5% for 95, while 61% of the cores were idle. The workers' profile was flat: the row graph of short runs took 15%,
+large runs 17%, live aggregation 16%, compilers 12%, stages 9%, collectors 9% and a sweep 7%. [A fixed heap](collector-pauses.md#a-fixed-heap) addresses the collectors.
+
+Times are one thread's CPU milliseconds for generated interactive runs over the desk's data, from a copy of `DeskFlowBenchmark` that keeps its blocks in native memory and cuts a run as a task does. Two versions alternated run by run, in two class loaders
+of one JVM, and their results' checksums were equal. The machine (AMD Zen 5) had a load average of 60 to 140, and equal code varied by up to 1.6 times between trials, so only figures of one row compare.
+
+## Short slices are nearly free
+
+`TaskSizer` charges each slice its warm-up and the 10 ms of a task's protocol, which gives a five-year run slices of about 110 windows. Each pair of these trials ran at the same time.
+
+| windows of a slice | a run's CPU time | of which warm-ups | its slowest slice | the same, in the slowest tenth of the runs |
+|---|---:|---:|---:|---:|
+| 126; 63 | 210; 219 | 39; 68 | 33; 18 | 103; 56 |
+| 126; 42 | 198; 233 | 37; 92 | 34; 13 | 108; 44 |
+
+A shorter slice has fewer keys in its universe and a smaller state, which pays for most of its warm-up.
+
+| option | outcome |
+|---|---|
+| A lower weight of the CPU time in `TaskSizer` | Not built. It would also apply on a saturated host, where it only adds work |
+| Lower thresholds in `SliceSplitter` | Not built. It decides after a slice's warm-up, so the new thread's warm-up comes on top of that |
+| **The worker adds slices before it starts, for the cores that other short runs and other processes leave** | Chosen. Each task takes its part of the run's windows of those cores, so the run's first task leaves some to its second |
+
+Its gain in a cluster needs idle cores, and was not measured on the 4 vCPUs of these trials.
+
+## Changes to the evaluator
+
+| change | without | with |
+|---|---:|---:|
+| **A masked source compresses a dense row with vectors,** straight from native memory, instead of gathering its keys | 197 | 182 |
+| Nodes that are needed only within a step share rows, as registers do ([patch](patches/temporary-rows.patch)): interactive; large | 231; 1,759 | 226; 1,776 |
+| Passes with a fixed set of rows for the blocks of `ts_beta` and `ts_corr`, and sums of four vectors at once ([patch](patches/fixed-row-passes.patch)) | 211 | 208 |
+
+[Earlier trials](task-overheads.md#what-failed) had found reading bound by memory. It is also bound by instructions, because the vCPUs share cores. Microseconds for a mapped row of 7,000 float64, as the median of nine passes over 450 MB:
+
+| selected keys | gather | **compress in place** | the same in four streams | copy 8 KB, then compress | touch each page, then gather |
+|---:|---:|---:|---:|---:|---:|
+| 600 | 4.8 | 2.9 | 6.8 | 3.7 | 3.3 |
+| 1,800 | 4.6 | 3.0 | 6.7 | 3.9 | 4.3 |
+| 3,500 | 6.6 | 3.2 | 7.2 | 4.8 | 5.5 |
+
+**Wrong guess:** that a step's rows overflow the level 2 cache, so that fewer rows would be faster.
+
+**Wrong guess:** that the mergers are bound by the bounds checks of their parts' rows. Without any check of the Vector API they gained 0 to 25%, and on rows aligned to 64 bytes nothing. A fixed pass over four bars of a pair took 10 ns a vector instead of 23,
+but must assume that no value is null, and a third of the vectors had one. The mergers run at about 1.5 vector instructions a cycle on a shared core, so only fewer operations would help, and equal bits fix those.
