@@ -6,4 +6,4 @@
 - **Fix:** In language version 6, every operator that divides by a deviation applies one [noise floor](../noise-floor.md): the regressions, `ts_beta`, the correlations, `cs_zscore`, `ts_skew` and `ts_kurtosis`.
 - **Test:** `NoiseFloorTest`. `GoldenHashTest` pins the bytes of version 5.
 - **Cost:** A new flow id for flows with these operators. A flow of only correlations takes about 25% longer.
-- **Not fixed:** Noise around a mean of 0 has the moments of a small variable, so it is still fitted.
+- **Later:** [Noise around a mean of 0](bug-correlation-of-rounding-noise.md) has the moments of a small variable.

@@ -1,4 +1,4 @@
-"""The look-ahead check accepts a signal that is named like a price, and a null from a logarithm.
+"""The look-ahead check accepts a signal that is named like a price.
 
 The control writes lag(first_release(...), 1).
 """
@@ -19,15 +19,10 @@ MARK = "first_release" if IS_CONTROL else ""
 PREAMBLE = f"""input estimates
 input prices
 bar 1d
-let close  = last(prices.close)
-let ret    = close / lag(close, 1) - 1
-let signal = last(estimates.surprise)
-let held   = lag({MARK}(signal), 1)
 let target = lag({MARK}(last(estimates.price)), 1)
 """
 STATEMENTS = [
     "output profit = cs_sum(if(last(prices.is_up), target, 0))",
-    "output profit = cs_sum(held + 0 * log(ret))",
 ]
 
 

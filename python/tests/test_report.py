@@ -158,3 +158,21 @@ def test_summary_has_the_params_and_statistics_of_each_run(client, scored_run):
         "rank_ic": [0, 0],
         "correlation_base": [1, -1],
     }
+
+
+def test_report_ignores_weekend_records_that_give_no_return(client, scored_run):
+    times = pd.date_range("2024-01-02", periods=14, tz="UTC").repeat(3)
+    frame = pd.DataFrame(
+        {"symbol": ["A", "B", "C"] * 14, "event_time": times, "score": [1, 2, 3] * 14, "ret": 0.01}
+    )
+    is_traded = (times.weekday < 5) | (frame["symbol"] == "C")
+    client.import_frame("traded", frame[is_traded], known_delay="0s")
+    client.import_frame("headlines", frame, known_delay="0s")
+    client.seal_snapshot("traded", "headlines")
+    flow = FLOW.replace("input scored", 'input headlines\ninput traded as scored keys ["A", "B"]')
+    flow = flow.replace("last(scored.score)", "last(scored.score) + last(headlines.score)")
+
+    with pytest.warns(UserWarning, match="count as holidays"):
+        client.run_flow(flow + "\nfilter ret > -1").plot_report("score", "ret")
+    with pytest.raises(fenceline.InvalidRequestError, match="filter"):
+        client.run_flow(flow + "\nfilter day_of_week() != 2").plot_report("score", "ret")

@@ -1,3 +1,4 @@
+import json
 import os
 import signal
 import threading
@@ -10,6 +11,7 @@ from local_cluster import wait_until
 
 import fenceline
 from fenceline.flow_source import load_flow
+from fenceline.transport import Request
 
 
 def test_results_use_only_what_was_known(run):
@@ -205,3 +207,22 @@ def test_pin_ends_the_expiry_of_a_retained_run(client, flow, snapshot):
     assert run.status.expire_time is None
     with pytest.raises(fenceline.InvalidRequestError, match="retain must be from 1 second"):
         client.run_flow(flow, snapshot=snapshot, retain=timedelta(0))
+
+
+def test_repeat_finds_its_stream_after_a_widening(client):
+    def import_size(day, size, **options):
+        frame = {"symbol": ["A"], "event_time": [f"2024-01-0{day}T00:00Z"], "size": [size]}
+        client.import_frame("widened", frame, known_delay="0s", **options)
+        client.seal_snapshot("widened")
+
+    flow = "input widened\nbar 1d\noutput x = ts_std(sum(widened.size), 3)"
+    request = {"flow": {"text": flow}, "on_seal": True, "idempotency_key": "widened"}
+    submission = Request("/v1/runs", {}, lambda: json.dumps(request).encode())
+    import_size(2, 1, types={"size": "int64"})
+    run_id = client._transport.fetch_json(submission)["run_id"]
+    import_size(3, 1.5, types={"size": "float64"})
+
+    repeat_id = client._transport.fetch_json(submission)["run_id"]
+
+    client.get_run(run_id).cancel()
+    assert repeat_id == run_id

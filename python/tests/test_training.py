@@ -133,6 +133,19 @@ def test_warns_of_a_past_known_time_without_a_receipt(client, features, recwarn)
         client.add_model("backdated", model, known_time="2024-01-02T00:00Z")
 
 
+def test_run_notes_a_model_with_a_stated_known_time(client):
+    times = pd.date_range("2024-01-02", periods=3, tz="UTC")
+    frame = pd.DataFrame({"symbol": "A", "event_time": times, "x": 1.0})
+    client.import_frame("stated_inputs", frame, known_delay="0s")
+    data = lightgbm.Dataset(np.arange(9.0).reshape(9, 1), np.arange(9.0))
+    with pytest.warns(UserWarning, match="no receipt"):
+        client.add_model("stated", lightgbm.train({"verbose": -1}, data, 1), known_time=times[0])
+    client.seal_snapshot("stated_inputs", "stated", frontier=times[-1])
+    flow = "input stated_inputs as t\ninput stated\nbar 1d\noutput y = predict(stated, [last(t.x)])"
+
+    assert "Model 'stated' has a version whose known time" in client.run_flow(flow).status.notes[0]
+
+
 def test_receipt_gives_the_known_time_and_refuses_an_earlier_one(client, features):
     receipt = client.get_training_set(features, "target", 2, "2024-01-06T12:00+02:00").receipt
     receipt = fenceline.TrainingReceipt.from_json(receipt.to_json())

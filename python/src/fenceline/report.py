@@ -27,7 +27,7 @@ class SignalReport:
 class SignalRows:
     """If there is any filter, `window_ends` has all published windows, also those without rows.
 
-    `has_records(start, end)` tells whether a dataset of the flow has an event time in (start, end].
+    `has_records(start, end)` tells whether a dataset of the returns has a record in (start, end].
     """
 
     rows: "pd.DataFrame"
@@ -97,13 +97,13 @@ def _check_empty_windows(source: SignalRows, signals: "pd.DataFrame", signal: st
         )
     elif (gap := _find_gap_with_records(source, is_empty.tolist())) is not None:
         raise _create_filter_error(
-            f"{problem} The flow's datasets have records in ({gap[0]}, {gap[1]}]. If the market"
+            f"{problem} The returns' datasets have records in ({gap[0]}, {gap[1]}]. If the market"
             " was closed then, add a calendar statement.",
             signal,
         )
     else:
         advice = (
-            "The flow's datasets have no records in them, so they count as holidays. A filter can"
+            "The returns' datasets have no records in them, so they count as holidays. A filter can"
             " still hide a loss that arrives late. A calendar statement removes such windows"
         )
     warnings.warn(f"{problem} The report omits them. {advice}", stacklevel=5)

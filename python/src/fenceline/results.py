@@ -161,7 +161,7 @@ class Results(Rows):
         the fraction of traded value that is lost.
         """
         return create_report(
-            fetch_signal_rows(self),
+            fetch_signal_rows(self, returns),
             signal,
             returns,
             lag=lag,
@@ -174,12 +174,14 @@ class Results(Rows):
         return self._transport.fetch_json(Request(path, query, None, _COMPUTE_TIMEOUT_SECONDS))
 
 
-def fetch_filters(results: Results) -> RowFilters:
-    return fetch_row_filters(results._transport, results.source)
+def fetch_filters(results: Results, output: str | None = None) -> RowFilters:
+    return fetch_row_filters(results._transport, results.source, output)
 
 
-def fetch_signal_rows(results: Results, columns: Sequence[str] | None = None) -> SignalRows:
-    filters = fetch_filters(results)
+def fetch_signal_rows(
+    results: Results, returns: str, columns: Sequence[str] | None = None
+) -> SignalRows:
+    filters = fetch_filters(results, returns)
     # These precede the rows, so that a window that is published in between does not seem empty.
     window_ends = list(results.get_hashes()) if filters.has_any else []
     rows = results.select_rows(columns=columns).to_pandas()
@@ -193,14 +195,14 @@ def _create_record_test(transport: Transport, filters: RowFilters) -> Callable[[
     def fetch_frontier(dataset: str) -> Time | None:
         return transport.fetch_json(Request(build_path("datasets", dataset))).get("frontier")
 
-    def has_records(dataset: str, start: str, end: str) -> bool:
-        query = {"as_of": fetch_frontier(dataset), "from": start, "to": end}
+    def has_records(dataset: str, keys: Sequence[str], start: str, end: str) -> bool:
+        query = {"as_of": fetch_frontier(dataset), "from": start, "to": end, "key": list(keys)}
         path = build_path("datasets", dataset, "records")
         download = Download(transport, path, query, _COMPUTE_TIMEOUT_SECONDS)
         # A dataset without a frontier cannot be read, so it may have records.
         return query["as_of"] is None or download.to_arrow().num_rows > 0
 
-    return lambda start, end: any(has_records(name, start, end) for name in filters.datasets)
+    return lambda start, end: any(has_records(*each, start, end) for each in filters.datasets)
 
 
 def _select_cells(keys: Sequence[str] | None, columns: Sequence[str] | None) -> Json:

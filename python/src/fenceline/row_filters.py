@@ -14,40 +14,47 @@ class RowFilters:
 
     `removes_rows` tells whether it has a filter, or only reads flows whose rows are so removed.
     `has_filtered_input` tells whether any flow that it reads, directly or not, has a filter.
-    `datasets` has the names of the datasets that it reads, directly or not.
+    `datasets` has the datasets that it reads, directly or not, each with its listed keys, if any.
     """
 
     removes_rows: bool = False
     has_filtered_input: bool = False
-    datasets: frozenset[str] = frozenset()
+    datasets: frozenset[tuple[str, tuple[str, ...]]] = frozenset()
 
     @property
     def has_any(self) -> bool:
         return self.removes_rows or self.has_filtered_input
 
 
-def fetch_row_filters(transport: Transport, source: str) -> RowFilters:
-    """`source` is a run id, a flow's version, or an alias, which has its versions' filters."""
+def fetch_row_filters(transport: Transport, source: str, output: str | None) -> RowFilters:
+    """`source` is a run id, a flow's version, or an alias, which has its versions' filters.
+
+    With `output`, the result omits the flow's own datasets that this output does not read.
+    """
 
     @cache
-    def fetch_run_filters(run_id: str) -> RowFilters:
+    def fetch_run_filters(run_id: str, output: str | None = None) -> RowFilters:
         flow = transport.fetch_json(Request(build_path("runs", run_id, "flow")))
         texts = [flow["flow"]["text"], *(flow["flow"].get("includes") or {}).values()]
         inputs = [fetch_run_filters(each["run_id"]) for each in flow["upstreams"].values()]
         removals = [each.removes_rows for each in inputs]
+        names_by_output: dict[str | None, list[str]] = flow.get("output_datasets") or {}
+        input_names: list[str] = flow["inputs"]
+        names = names_by_output.get(output, input_names)
+        keys = flow.get("dataset_keys") or {}
         return RowFilters(
             removes_rows=any(re.search(r"(?m)^\s*filter\b", text) for text in texts)
             or 0 < sum(removals) == len(flow["inputs"]),
             has_filtered_input=any(each.has_any for each in inputs),
-            datasets=frozenset(flow["inputs"])
-            .difference(flow["upstreams"])
-            .union(*(each.datasets for each in inputs)),
+            datasets=frozenset(
+                (name, tuple(keys.get(name, ()))) for name in names if name not in flow["upstreams"]
+            ).union(*(each.datasets for each in inputs)),
         )
 
     if "@" not in source:
-        return fetch_run_filters(source)
+        return fetch_run_filters(source, output)
     filters = [
-        fetch_run_filters(run["run_id"])
+        fetch_run_filters(run["run_id"], output)
         for version in _list_versions(transport, source)
         for run in transport.fetch_json(Request(build_path("runs"), {"flow": version, "limit": 1}))[
             "runs"

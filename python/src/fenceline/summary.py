@@ -37,7 +37,7 @@ def summarize_runs(
     }
     params, statistics = {}, {}
     for run in runs:
-        source = fetch_signal_rows(run, [signal, returns])
+        source = fetch_signal_rows(run, returns, [signal, returns])
         windows, _, _ = trade_signal(source, signal, returns, lag=lag, cost=cost)
         signals = _pivot_output(source.rows, signal)
         params[run.run_id] = run.status.params

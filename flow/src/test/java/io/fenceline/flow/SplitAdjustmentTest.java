@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.flow.plan.ColumnAdjustment;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.ReversedAdjustments;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,14 +147,18 @@ class SplitAdjustmentTest {
       textBlock =
           """
           output x = sum(trades.size) / adjustment_factor(quotes.ask)                  | 1
+          output x = last((trades.price + trades.price) / 2) * adjustment_factor(quotes.ask) | 1
+          output x = 2 * sum(trades.size) / adjustment_factor(quotes.ask)              | 1
+          output x = 2 / sum(trades.size) / adjustment_factor(quotes.ask)              | 0
           output x = adjustment_factor(quotes.ask) * last(quotes."Bid Price")          | 1
           output x = sum(trades.size); adjust price [trades.size] by quotes.ask        | 1
           output x = sum(trades.size); adjust quantity [trades.size] by 1 / quotes.ask | 0
           output x = last(trades.price); adjust price [trades.price] by quotes.ask     | 0
           """)
-  void notesAnAdjustmentThatContradictsItsColumnName(String body, int noteCount) {
-    assertThat(ReversedAdjustments.describeAdjustments(TestFlows.compileBody(body)))
-        .hasSize(noteCount);
+  void findsAnAdjustmentThatContradictsItsColumnName(String body, int expectedCount) {
+    assertThat(ColumnAdjustment.listAdjustments(TestFlows.compileBody(body)))
+        .filteredOn(adjustment -> adjustment.getNamedExponent() == -adjustment.exponent())
+        .hasSize(expectedCount);
   }
 
   @Test

@@ -188,6 +188,7 @@ class GeneratedBacktestTest {
       strings = {
         "cs_mean(if(cap > 1e9 and cs_top(cap, 9), lag(close, 1), null))",
         "cs_mean(cap / lag(cap, 1))",
+        "cs_mean(log(1 + last(prices.ret)) - lag(last(prices.fx), 1))",
         "cs_mean(if(last(prices.surprise) > 0, lag(close, 5) / lag(close, 20) - 1, null))",
         "cs_mean(if(last(prices.surprise) / close > 0.1, lag(cs_rank(close), 5), null))",
         "cs_mean(if(cap > cs_median(cap), lag(close, 5) / lag(close, 20) - 1, null))",
@@ -212,6 +213,8 @@ class GeneratedBacktestTest {
         "cs_mean(lag(%s(signal), 1), by = cs_top(if(last(prices.fx), close, null), 9))",
         "cs_sum(lag(%s(signal), 1) + last(0, where = prices.ret > 0))",
         "cs_sum(lag(%s(signal), 1) + 0 * sqrt(last(prices.ret)))",
+        "cs_sum(lag(%s(signal), 1) + 0 * log(close / lag(close, 1) - 1))",
+        "cs_sum(lag(%s(signal), 1) + 0 / (last(prices.ret) > 0))",
         "cs_sum(sign(signal / lag(%s(signal), 1)))",
         "cs_sum(signal / lag(%s(signal), 1) > 0)",
         "cs_sum(last(prices.ret) / lag(%s(last(prices.ret)), 1))",

@@ -105,14 +105,21 @@ public final class RunApi {
    */
   public record UpstreamFlow(String reference, String runId) {}
 
-  /** {@code upstreams} has an entry for each of the {@code inputs} that is a flow. */
+  /**
+   * {@code upstreams} has an entry for each of the {@code inputs} that is a flow.
+   *
+   * @param outputDatasets the datasets that each output reads; null before release 0.7.0
+   * @param datasetKeys the keys of each dataset that is narrowed to some; null before release 0.7.0
+   */
   public record RunFlow(
       FlowFiles flow,
       Map<String, Double> params,
       List<String> inputs,
       List<String> columns,
       Duration window,
-      Map<String, UpstreamFlow> upstreams) {}
+      Map<String, UpstreamFlow> upstreams,
+      @Nullable Map<String, List<String>> outputDatasets,
+      @Nullable Map<String, List<String>> datasetKeys) {}
 
   /** {@code restorationRunIds} recompute those of the pinned windows that had been evicted. */
   public record PinResult(List<String> restorationRunIds) {}

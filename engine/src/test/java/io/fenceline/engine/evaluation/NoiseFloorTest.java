@@ -89,6 +89,27 @@ class NoiseFloorTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_beta(x, %s, 30, min_count = 20)",
+        "ts_coefficient(x, [a, %s], 30, 2, min_count = 20)",
+        "panel_forecast(x, [%s, a], 5, weight = b)",
+        "cs_slope(x, [%s], 1)",
+        "cs_slope(x, [%s], 1, fixed_effects = a > 0)"
+      })
+  void regressionFitsNoRoundingOfAReturnOf0(String call) {
+    for (String form : List.of("%s - 1", "1e4 * lag(log(%s), 1)", "if(b > 0, 1 - %s, null) / 9")) {
+      String noise = createText(call.formatted(form.formatted("(one / lag(one, 1))")));
+      String small = createText(call.formatted(form.formatted("((1e9 + b) / 1e9)")));
+
+      assertThat(countValues(computeWindows(noise, LanguageVersion.V6))).as(noise).isZero();
+      assertThat(countValues(computeWindows(noise, LanguageVersion.V5))).as(noise).isPositive();
+      assertThat(countValues(computeWindows(small, LanguageVersion.V6))).as(small).isPositive();
+      FlowAgreement.assertAgreement(small, CATALOG, new SplittableRandom(1));
+    }
+  }
+
   private static String createText(String call) {
     return DEFINITIONS + "output y = %s\noutput price = x".formatted(call);
   }

@@ -16,9 +16,11 @@ import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.PlanBuilder;
 import io.fenceline.flow.plan.RecordExpression;
+import io.fenceline.flow.plan.ReturnNoise;
 import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.Token;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -315,8 +317,14 @@ final class CallLowering {
     return rule.deriveTyping(arguments.stream().map(Term::getTyping).toList());
   }
 
-  private static List<Term> getTerms(BoundCall call) {
-    return call.getOperands().stream().map(Argument::requireTerm).toList();
+  List<Term> getTerms(BoundCall call) {
+    List<Term> terms = new ArrayList<>();
+    call.getOperands().forEach(operand -> terms.add(operand.requireTerm()));
+    if (CorrectionOptions.hasTestedRegressors(call, getVersion())) {
+      List<Term> variables = Node.Panel.omitWeight(terms, call.getOptions());
+      variables.subList(1, variables.size()).replaceAll(x -> ReturnNoise.removeNoise(builder, x));
+    }
+    return terms;
   }
 
   private void requireCalendar(Position position, String feature) {

@@ -27,10 +27,18 @@ final class CorrectionOptions {
     };
   }
 
+  /** Tells whether the operands after the first are regressors, whose noise gives huge slopes. */
+  static boolean hasTestedRegressors(BoundCall call, LanguageVersion version) {
+    return version.isAtLeast(LanguageVersion.V6)
+        && OperatorCatalog.isAnalyzed(call.getOperator())
+        && (call.getOperator().getName().equals("ts_beta")
+            || isCenteredRegression(call.getOptions()));
+  }
+
   /** With a ridge or without an intercept, a constant regressor is not singular. */
   private static boolean isCenteredRegression(Options options) {
     return options.contains("ridge")
         && options.getDouble("ridge") == 0
-        && options.getInt("intercept") != 0;
+        && (!options.contains("intercept") || options.getInt("intercept") != 0);
   }
 }

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** Lowers the cross-sectional calls, some of them to several nodes. */
 record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
   Term lowerCall(BoundCall call) {
-    List<Term> values = listTerms(call.getOperands());
+    List<Term> values = lowering.getTerms(call);
     if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
       throw Argument.createKeyBindingError(
           call.getPosition(),

@@ -131,6 +131,9 @@ final class LagAnalysis {
                 .withKinds(
                     deriveKind(call, series, Series::kind),
                     deriveKind(call, series, Series::listedKind)));
+    if (isNullForSomeReturns(name, call)) {
+      result = result.withSeries(result.series().withKind(ValueKind.RETURN_MASK));
+    }
     if (compoundsValue(name, call)) {
       result = result.addUses(LagDependence.mergeAll(operands));
     }
@@ -145,6 +148,16 @@ final class LagAnalysis {
         || (COMPARISONS.contains(name)
             && call.getOperands().stream()
                 .anyMatch(each -> new RecordExpression.Constant(0).equals(each.findConstant())));
+  }
+
+  /** A net return can be 0 or negative, unlike a gross one. */
+  private boolean isNullForSomeReturns(String name, BoundCall call) {
+    if (!name.equals("log") && !name.equals("/")) {
+      return false;
+    }
+    Argument operand = call.getOperands().getLast();
+    return LagPairing.isEvidentReturn(getDependence(operand).series())
+        && !probes.getProbe(operand).isGrossReturn();
   }
 
   /** A profit stays one if a gross return multiplies or divides it, so that ends no use. */

@@ -119,7 +119,7 @@ final class LagPairing {
         divisor.series());
   }
 
-  private static boolean isEvidentReturn(Series series) {
+  static boolean isEvidentReturn(Series series) {
     return series.listedKind() == ValueKind.RETURN
         && (series.form() == Form.CHANGE
             || series.reads().columns().stream()

@@ -284,6 +284,11 @@ public final class Plan {
     return header.flowId();
   }
 
+  /** Returns the id that the flow had if a widened column has lost it a check of large integers. */
+  public ContentHash getIdBeforeWidening() {
+    return header.withVersionedId(LanguageVersion.V6).flowId();
+  }
+
   public Schedule getSchedule() {
     return header.schedule();
   }

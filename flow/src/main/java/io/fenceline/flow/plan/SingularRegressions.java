@@ -60,7 +60,7 @@ public final class SingularRegressions {
     }
     for (int index = 0; index < regressors.size(); index++) {
       Map<Integer, Double> terms = new TreeMap<>();
-      addTerms(terms, regressors.get(index), 1, node, 0);
+      addTerms(terms, ReturnNoise.findValueId(plan, regressors.get(index)), 1, node, 0);
       if (!addIfIndependent(basis, terms)) {
         return Optional.of(
             "is always singular, and so null: regressor %d is a linear function of the earlier ones and the intercept. Remove it, or add a ridge"

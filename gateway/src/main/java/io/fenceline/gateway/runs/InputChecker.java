@@ -8,7 +8,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.UpstreamBinding;
-import io.fenceline.flow.plan.ReversedAdjustments;
+import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.plan.SingularRegressions;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
@@ -66,9 +66,32 @@ public final class InputChecker {
   /** Notes the expressions that can have no value. */
   void noteNullExpressions(boolean readsOneSnapshot) {
     notes.addAll(SingularRegressions.describeRegressions(flow.plan()));
-    notes.addAll(ReversedAdjustments.describeAdjustments(flow.plan()));
     runCheck(() ->
         notes.addAll(new KeyChecker(flow, inputTimes, readsOneSnapshot).describeMissingKeys()));
+  }
+
+  void checkAdjustments(SplitDirections directions) {
+    runCheck(() -> notes.addAll(directions.checkAdjustments(flow)));
+  }
+
+  /**
+   * Notes each model whose known time a user has stated, if the run has windows before {@code now}.
+   * Its file does not say what it was trained on.
+   */
+  void noteStatedModels(WindowRange windows, long now, Predicate<String> hasImportedFiles) {
+    if (windows.start() > schedule.getLastWindow()
+        || schedule.getAsOfTime(windows.start()) >= now) {
+      return;
+    }
+    for (DatasetInfo source : flow.sources()) {
+      if (source.schema().equals(ModelDataset.SCHEMA)
+          && source.statistics().rowCount() > 0
+          && (!source.isLive() || hasImportedFiles.test(source.name()))) {
+        notes.add(
+            "Model '%s' has a version whose known time was stated, which the cluster cannot check. The run looks ahead if it was trained on later data; a training set's receipt gives the right time"
+                .formatted(source.name()));
+      }
+    }
   }
 
   /** {@code isPaced} tells whether a dataset's producers are advised to pace their batches. */

@@ -15,6 +15,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.CurrentDatasets;
 import io.fenceline.gateway.flows.DatasetLookup;
@@ -23,6 +24,7 @@ import io.fenceline.gateway.flows.PlannedFlow;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.flows.SweepGroup;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.RunGroup;
@@ -78,14 +80,15 @@ final class RunPlanner {
   private final ClusterClients cluster;
   private final FlowBinder binder;
   private final InputTimes inputTimes;
-
+  private final SplitDirections splitDirections;
   private final FlowClient flows;
 
   RunPlanner(ClusterClients cluster, FlowBinder binder, InputTimes inputTimes) {
     this.cluster = cluster;
     this.binder = binder;
     this.inputTimes = inputTimes;
-
+    var scanner = new RecordScanner(cluster);
+    splitDirections = new SplitDirections(scanner::readSegments, scanner::loadSegment);
     flows = new FlowClient(cluster.node());
   }
 
@@ -124,7 +127,15 @@ final class RunPlanner {
             ? CompletableFuture.supplyAsync(
                 () -> checkInputs(firstFlow, sealed, request), Runnable::run)
             : null;
-    Optional<RunStatus> firstRun = Futures.await(firstRunLookup);
+    // Only a run without an end is worth a second lookup.
+    boolean findsWidenedRun =
+        request.idempotencyKey() != null && grid.isEmpty() && (sealed == null || request.onSeal());
+    Optional<RunStatus> firstRun =
+        Futures.await(firstRunLookup)
+            .or(() ->
+                findsWidenedRun
+                    ? flows.findRun(runIds.apply(firstFlow.plan().getIdBeforeWidening(), 0))
+                    : Optional.empty());
     if (firstRun.isPresent()) {
       List<RunStatus> runs =
           sweepId == null
@@ -298,6 +309,7 @@ final class RunPlanner {
     var checker = new InputChecker(flow, inputTimes);
     checker.checkLookAhead();
     checker.noteNullExpressions(sealed != null && !request.onSeal());
+    checker.checkAdjustments(splitDirections);
     if (sealed == null) {
       new StreamInputs(cluster).checkFlow(flow);
     }
@@ -310,6 +322,10 @@ final class RunPlanner {
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());
+    checker.noteStatedModels(
+        windows,
+        cluster.getWallNanos(),
+        name -> !cluster.catalog().call(new CatalogQuery.ListImportedFiles(name, null)).isEmpty());
     return new CheckedInputs(windows, checker.getStartTime(), checker.getNotes());
   }
 

@@ -14,15 +14,18 @@ import io.fenceline.core.Records;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.UpstreamBinding;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
+import io.fenceline.gateway.flows.OutputReads;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
@@ -171,13 +174,16 @@ public final class RunRoutes implements RouteGroup {
             upstreams.put(name, new RunApi.UpstreamFlow(upstream.reference(), upstream.runId()));
           }
         });
+    Plan plan = FlowCompiler.compile(definition);
     return new RunApi.RunFlow(
         new FlowFiles(source.text(), source.fileName(), source.includes()),
         metadata.params(),
         List.copyOf(definition.datasets().keySet()),
         metadata.columns(),
         Duration.ofNanos(metadata.windowDuration()),
-        upstreams);
+        upstreams,
+        OutputReads.listDatasets(plan),
+        OutputReads.listKeys(plan));
   }
 
   private Run awaitRun(HttpCall call, RunApi.GetRunRequest request) {

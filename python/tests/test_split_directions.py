@@ -1,0 +1,64 @@
+import pandas as pd
+import pytest
+
+import fenceline
+
+FLOW = """input raw
+input {ratios} as s
+bar 1d
+let x = last(raw.{column}) {operator} adjustment_factor(s.ratio)
+output growth = x / lag(x, 1)
+"""
+
+
+@pytest.fixture(scope="module")
+def split_client(cluster):
+    """Three keys split on day 4. `single` has one of the splits, and `inverse` stores 0.5."""
+    client = fenceline.connect(cluster.config_file)
+    times = pd.date_range("2024-01-02", periods=6, tz="UTC")
+    prices, counts = [100.0] * 3 + [50.0] * 3, [10.0] * 3 + [20.0] * 3
+    columns = {"close": prices, "p": prices, "volume": counts, "v": counts, "size": [7.0] * 6}
+    rows = [pd.DataFrame({"symbol": key, "event_time": times, **columns}) for key in "ABC"]
+    client.import_frame("raw", pd.concat(rows), known_delay="0s")
+    for name, keys, ratio in (
+        ("doubled", "ABC", 2.0),
+        ("single", "A", 2.0),
+        ("inverse", "ABC", 0.5),
+    ):
+        splits = pd.DataFrame({"symbol": list(keys), "event_time": times[3], "ratio": ratio})
+        client.import_frame(name, splits, known_delay="0s", sparse=True)
+    client.seal_snapshot("raw", "doubled", "single", "inverse")
+    return client
+
+
+@pytest.mark.parametrize(
+    ("column", "ratios", "wrong_operator", "right_operator"),
+    [
+        ("p", "doubled", "*", "/"),
+        ("v", "doubled", "/", "*"),
+        ("volume", "single", "/", "*"),
+        ("close", "inverse", "/", "*"),
+    ],
+)
+def test_refuses_an_adjustment_that_enlarges_the_jumps(
+    split_client, column, ratios, wrong_operator, right_operator
+):
+    with pytest.raises(
+        fenceline.InvalidRequestError, match=rf"\{right_operator} adjustment_factor"
+    ):
+        split_client.run_flow(FLOW.format(column=column, ratios=ratios, operator=wrong_operator))
+
+    run = split_client.run_flow(FLOW.format(column=column, ratios=ratios, operator=right_operator))
+    assert set(run.to_pandas().query("key == 'A'")["growth"]) == {1.0}
+    assert not run.status.notes
+
+
+@pytest.mark.parametrize(
+    ("column", "ratios", "expected"), [("v", "single", "1 sampled"), ("size", "doubled", "name")]
+)
+def test_notes_an_adjustment_that_only_weak_evidence_contradicts(
+    split_client, column, ratios, expected
+):
+    run = split_client.run_flow(FLOW.format(column=column, ratios=ratios, operator="/"))
+
+    assert expected in run.status.notes[0]
