@@ -1,12 +1,8 @@
-# `flow alias` and a read keep evicted results for ever, beyond `max_stored_bytes`
+# `flow alias` and a read kept evicted results for ever, beyond `max_stored_bytes`
 
-Open. Its script is `known-bugs/alias-exceeds-stored-byte-quota`. No fix has been tried.
-
-- **Kind:** quota
-- **Promise:** docs/security.md, `--max-stored-bytes`. e1515789 closed the same hole only for `results pin`.
-- **Trigger:** An analyst lets four retained runs expire, gives each version an alias, and reads it.
-- **Expected:** A refusal, or at most 600,000 stored bytes.
-- **Actual:** 1,760,240 bytes stay, and any amount can.
-- **Cause:** An alias keeps its version from eviction, and a read restores windows without a quota. Only `RetentionRoutes` calls `PinAdmission`.
-- **Repeats:** 2 of 2 at 7ca87504. The control passed.
-- **Found by:** a tester, a model
+- **Found by:** a tester, a model.
+- **Symptom:** An analyst let four retained runs expire, gave each version an alias, and read it. 1,760,240 bytes stayed under a quota of 600,000.
+- **Cause:** A read restores windows without a quota, because they expire again. Four kinds of request keep such windows, and only `results pin` was charged.
+- **Fix:** An alias, a [run without `--retain`](bug-rerun-after-read-exceeds-stored-byte-quota.md) and a [reading flow](bug-other-users-flow-exceeds-owners-byte-quota.md) pass the same `PinAdmission`, for those of their windows that have been evicted. Charging the restoration instead was rejected, because a published result must stay readable.
+- **Test:** `ByteQuotaIT.refusesAnAliasThatWouldKeepEvictedRowsBeyondTheQuota`.
+- **Cost:** The estimate assumes a row for every key, so a sparse result may have to be read before it gets its alias. Kept windows that nobody has read yet count against later pins, but not against new runs, so a user can still reach up to twice the quota.

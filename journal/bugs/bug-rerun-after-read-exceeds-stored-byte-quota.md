@@ -1,12 +1,8 @@
-# A read and a rerun without `--retain` keep evicted results for ever, beyond `max_stored_bytes`
+# A read and a rerun without `--retain` kept evicted results for ever, beyond `max_stored_bytes`
 
-Open. Its script is `known-bugs/rerun-after-read-exceeds-stored-byte-quota`. No fix has been tried.
-
-- **Kind:** quota
-- **Promise:** docs/security.md: beyond the quota, a new run gets `QUOTA_EXCEEDED`.
-- **Trigger:** An analyst lets three retained runs expire, reads them, and submits the same flows without `--retain`.
-- **Expected:** A refusal, as without the reads.
-- **Actual:** The runs are accepted while the user is over the quota, and 1,320,180 of 600,000 bytes stay.
-- **Cause:** Inferred: a read restores without a quota, and a run whose windows are all stored has an estimate of 0. `PinAdmission` refuses the same case.
-- **Repeats:** 2 of 2 at 7ca87504, of which one was a probe with the same steps. The control passed.
-- **Found by:** a tester, a model
+- **Found by:** a tester, a model.
+- **Symptom:** An analyst let three retained runs expire, read them, and submitted the same flows without `--retain`. 1,320,180 bytes stayed under a quota of 600,000.
+- **Cause:** A run's estimate leaves out published windows, also evicted and restored ones, but the run pins them. So a rerun that failed at its commit also left them for the next read to keep.
+- **Fix:** Such a run passes [the admission of pins](bug-alias-exceeds-stored-byte-quota.md). Evicted windows count for its user, and restored ones for the user who is charged for them.
+- **Test:** `ByteQuotaIT.refusesARerunThatWouldKeepEvictedOrRestoredRowsBeyondTheQuota`.
+- **Cost:** One query for each run of a user with that quota. To keep it off other submissions, the rerun of a user without the quota is not checked, and can keep another user's restored rows.

@@ -2,6 +2,7 @@ package io.fenceline.gateway;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.gate.FlowClient;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.AuditRoutes;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -33,6 +34,7 @@ import io.fenceline.gateway.ingest.IngestRoutes;
 import io.fenceline.gateway.parquet.ParquetUrls;
 import io.fenceline.gateway.results.ResultRoutes;
 import io.fenceline.gateway.runs.InputTimes;
+import io.fenceline.gateway.runs.PinAdmission;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RetentionRoutes;
 import io.fenceline.gateway.runs.RunRoutes;
@@ -122,7 +124,13 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(plugins);
 
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
-    routeGroups.add(new AliasRoutes(cluster, flowRegistry, binder.getStoredFlows()));
+    var pins = new PinAdmission(cluster, usage);
+    routeGroups.add(
+        new AliasRoutes(
+            cluster,
+            flowRegistry,
+            binder.getStoredFlows(),
+            flowId -> pins.admitWindows(flowId, WindowRange.ALL, null)));
     routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard, inputTimes));
     var previews = new Previews(cluster, binder.getStoredFlows());
     routeGroups.add(

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sets, moves and lists the aliases of flows. */
@@ -28,8 +29,15 @@ public final class AliasRoutes implements RouteGroup {
   private final FlowClient flows;
   private final FlowRegistry registry;
   private final StoredFlows storedFlows;
+  private final Consumer<ContentHash> pinAdmission;
 
-  public AliasRoutes(ClusterClients cluster, FlowRegistry registry, StoredFlows storedFlows) {
+  /** {@code pinAdmission} gets the id of a flow that an alias would keep, and can refuse it. */
+  public AliasRoutes(
+      ClusterClients cluster,
+      FlowRegistry registry,
+      StoredFlows storedFlows,
+      Consumer<ContentHash> pinAdmission) {
+    this.pinAdmission = pinAdmission;
     this.cluster = cluster;
     this.registry = registry;
     this.storedFlows = storedFlows;
@@ -51,6 +59,7 @@ public final class AliasRoutes implements RouteGroup {
             .formatted(request.alias()));
     long version = registry.getVersion(target).version();
     Plan plan = getPlan(target.withVersion(version));
+    pinAdmission.accept(plan.getFlowId());
     Move move =
         registry
             .getAliases()

@@ -28,10 +28,12 @@ final class OutputAdmission {
 
   private final ClusterClients cluster;
   private final StorageUsage usage;
+  private final PinAdmission pins;
 
   OutputAdmission(ClusterClients cluster, StorageUsage usage) {
     this.cluster = cluster;
     this.usage = usage;
+    pins = new PinAdmission(cluster, usage);
   }
 
   /** Assumes that every key has a row in every window. */
@@ -42,6 +44,10 @@ final class OutputAdmission {
 
   Quota getQuota(String user) {
     return usage.getQuota(user);
+  }
+
+  PinAdmission getPins() {
+    return pins;
   }
 
   void checkOutput(String user, Quota quota, List<RunSpec> specs) {
@@ -77,6 +83,11 @@ final class OutputAdmission {
                   + " stores. If most keys have no row, first run a short range, whose size then"
                   + " replaces the estimate")
               .formatted(cause, ByteSizes.format(freeByteCount)));
+    }
+    if (!isUnbounded && quota.maxStoredBytes() != null) {
+      specs.stream()
+          .filter(spec -> spec.retentionNanos() == null && !spec.isPreview())
+          .forEach(spec -> pins.admitWindows(spec.flow().flowId(), spec.windows(), user));
     }
   }
 

@@ -1,10 +1,14 @@
 package io.fenceline.gateway.runs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.client.users.Quota;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ByteSizes;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.access.StorageUsage;
@@ -14,49 +18,94 @@ import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Charges a pin to {@code max_stored_bytes}. A read restores evicted windows without a quota,
- * because they expire again, but a pin keeps them. Thread-safe.
+ * Charges to {@code max_stored_bytes} the windows that a pin, an alias, a run or a reading flow
+ * keeps. A read restores evicted windows without a quota, because they expire again. Thread-safe.
  */
-final class PinAdmission {
+public final class PinAdmission {
   private static final String PENDING_PINS = "pending-pins";
 
-  /** After this, an entry whose run is not pinned belongs to a request that has failed. */
+  /** After this, an entry whose windows are not pinned belongs to a request that has failed. */
   private static final long MAX_REQUEST_NANOS = Times.MINUTE;
 
   /** A pin whose windows may not be stored yet, and so are missing from the owner's usage. */
-  private record PendingPin(RunId runId, long time) {}
+  private record PendingPin(RunOutput output, long time) {}
 
   private final ClusterClients cluster;
+  private final FlowClient flows;
   private final StorageUsage usage;
 
-  PinAdmission(ClusterClients cluster, StorageUsage usage) {
+  public PinAdmission(ClusterClients cluster, StorageUsage usage) {
     this.cluster = cluster;
     this.usage = usage;
+    flows = new FlowClient(cluster.node());
   }
 
-  /** Calls {@code pin}, or fails with {@code QUOTA_EXCEEDED}. */
-  <R> R pinWithinQuota(RunStatus run, Supplier<R> pin) {
-    Quota quota = usage.getQuota(run.owner());
-    if (quota.maxStoredBytes() == null || run.expireTime() == null) {
-      return pin.get();
+  /** Fails with {@code QUOTA_EXCEEDED} unless the owner of {@code run} can keep its windows. */
+  void admitRun(RunStatus run) {
+    if (run.expireTime() != null) {
+      admitOutput(run.owner(), RunOutput.of(run));
+    }
+  }
+
+  /**
+   * Fails with {@code QUOTA_EXCEEDED} unless those of {@code windows} that have been evicted can be
+   * kept. The others were charged when they were published.
+   *
+   * @param restoringUser recomputes those that are not stored. Null for each one's own publisher
+   */
+  public void admitWindows(
+      ContentHash flowId, WindowRange windows, @Nullable String restoringUser) {
+    if (windows.isEmpty() || !flows.getFlowState(flowId, windows).canExpire()) {
+      return;
+    }
+    Map<RunId, RunStatus> sourceRuns = new HashMap<>();
+    Map<String, RunOutput> outputsByOwner = new TreeMap<>();
+    for (Publication publication : cluster.gate().streamPublications(flowId, windows).toList()) {
+      Publication.Eviction eviction = publication.eviction();
+      if (eviction == null) {
+        continue;
+      }
+      RunStatus source = sourceRuns.computeIfAbsent(eviction.sourceRunId(), cluster.gate()::getRun);
+      String owner = publication.isEvicted() ? restoringUser : eviction.restoredOwner();
+      outputsByOwner.merge(
+          requireNonNullElse(owner, source.owner()),
+          RunOutput.of(source).withWindows(publication.windows().intersect(windows)),
+          (first, next) -> next.withWindows(first.windows().span(next.windows())));
+    }
+    outputsByOwner.forEach((owner, output) -> {
+      if (canExpire(output)) {
+        admitOutput(owner, output);
+      }
+    });
+  }
+
+  private void admitOutput(String owner, RunOutput output) {
+    Quota quota = usage.getQuota(owner);
+    if (quota.maxStoredBytes() == null) {
+      return;
     }
     // Of two concurrent pins, at least one sees the other's entry.
-    String key = run.owner() + "/" + run.runId();
-    var pending = new PendingPin(run.runId(), cluster.getWallNanos());
+    String key = owner + "/" + output.flowId() + "/" + output.windows();
+    var pending = new PendingPin(output, cluster.getWallNanos());
     VersionedRecords.compareAndSet(
         cluster.catalog(), PENDING_PINS, key, pending, RegistryEntry.ANY_VERSION);
     try {
-      checkQuota(run.owner(), quota, quota.maxStoredBytes());
+      checkQuota(owner, quota, quota.maxStoredBytes());
     } catch (FencelineException e) {
       cluster.catalog().call(new CatalogCommand.DeleteEntry(PENDING_PINS, key));
       throw e;
     }
-    return pin.get();
+  }
+
+  private boolean canExpire(RunOutput output) {
+    return flows.getFlowState(output.flowId(), output.windows()).canExpire();
   }
 
   /** The usage is read last, so that it has each window that the estimate leaves out. */
@@ -70,8 +119,8 @@ final class PinAdmission {
     if (evictedByteCount > remainingByteCount) {
       throw StorageUsage.createQuotaError(
           evictedByteCount == 0
-              ? "The pin would keep rows that exceed the quota until they expire"
-              : "The user's pins would restore an estimated %s (read the results first to measure them)"
+              ? "The request would keep recomputed rows that exceed the quota until they expire"
+              : "Keeping the user's evicted results would restore an estimated %s (read the results first to measure them)"
                   .formatted(ByteSizes.format(evictedByteCount)),
           owner,
           quota,
@@ -81,19 +130,13 @@ final class PinAdmission {
 
   /** Deletes the entries of pins that are complete or have failed. */
   private List<RunOutput> listPendingOutputs(String owner) {
-    var flows = new FlowClient(cluster.node());
     List<RunOutput> outputs = new ArrayList<>();
     for (RegistryEntry entry : cluster.catalog().listEntries(PENDING_PINS, owner + "/")) {
       PendingPin pending = VersionedRecords.decode(entry.value(), PendingPin.class);
       boolean isRecent = cluster.getWallNanos() - pending.time() < MAX_REQUEST_NANOS;
-      Optional<RunOutput> output =
-          flows
-              .findRun(pending.runId())
-              .filter(run -> isRecent || run.expireTime() == null)
-              .map(RunOutput::of)
-              .filter(each -> estimateEvictedBytes(each) > 0);
-      if (output.isPresent()) {
-        outputs.add(output.get());
+      RunOutput output = pending.output();
+      if ((isRecent || !canExpire(output)) && estimateEvictedBytes(output) > 0) {
+        outputs.add(output);
       } else {
         cluster.catalog().call(new CatalogCommand.DeleteEntry(PENDING_PINS, entry.key()));
       }

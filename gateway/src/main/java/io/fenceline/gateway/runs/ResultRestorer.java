@@ -1,6 +1,7 @@
 package io.fenceline.gateway.runs;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.cluster.gate.PublicationReader;
@@ -132,7 +133,7 @@ public final class ResultRestorer {
    * @param evicted a part from {@link #splitByRun}
    */
   RunStatus startRestoration(Publication evicted) {
-    RunStatus run = submitRestoration(evicted, "");
+    RunStatus run = submitRestoration(evicted, "", null);
     return run.state() == RunState.FAILED || run.state() == RunState.CANCELLED
         ? gate.retryRun(run.runId())
         : run;
@@ -143,17 +144,23 @@ public final class ResultRestorer {
     return origin != null && origin.key().startsWith(KEY_PREFIX);
   }
 
-  /** Starts the restoration of a part, unless the one with {@code keySuffix} exists. */
-  RunStatus submitRestoration(Publication evicted, String keySuffix) {
+  /**
+   * Starts the restoration of a part, unless the one with {@code keySuffix} exists.
+   *
+   * @param restoringUser is charged for the rows. Null for the owner of the source run
+   */
+  RunStatus submitRestoration(
+      Publication evicted, String keySuffix, @Nullable String restoringUser) {
     Publication.Eviction eviction = requireNonNull(evicted.eviction());
     RunSpec source = gate.getRunSpec(eviction.sourceRunId());
     String key =
         KEY_PREFIX + eviction.time() + "/" + evicted.windows() + "/" + source.runId() + keySuffix;
     var links = new RunLinks(List.of(), false, new RunLinks.Origin(source.runId(), key), null);
+    String owner = requireNonNullElse(restoringUser, source.owner());
     return gate.submitRun(
         new RunSpec(
-            gate.createRunId(source.flow().flowId(), source.owner(), key),
-            source.owner(),
+            gate.createRunId(source.flow().flowId(), owner, key),
+            owner,
             source.flow(),
             source.snapshotId(),
             source.mode(),

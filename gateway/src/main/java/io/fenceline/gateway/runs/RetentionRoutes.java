@@ -53,7 +53,8 @@ public final class RetentionRoutes implements RouteGroup {
     call.getPrincipal().checkOwnerOrAdmin(run.owner(), "Run " + run.runId());
     guard.checkResultReader(call, () -> gate.getRunSpec(run.runId()));
     Previews.checkNotPreview(run);
-    return pins.pinWithinQuota(run, () -> pinWindows(run));
+    pins.admitRun(run);
+    return pinWindows(run);
   }
 
   private RunApi.PinResult pinWindows(RunStatus run) {

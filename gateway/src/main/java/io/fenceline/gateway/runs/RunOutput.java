@@ -53,6 +53,10 @@ record RunOutput(
     return merged;
   }
 
+  RunOutput withWindows(WindowRange newWindows) {
+    return new RunOutput(flowId, newWindows, windowByteCount, hasUpstreams);
+  }
+
   /** False for a stream, which has no end, and for a submitted preview, which has no windows. */
   boolean isBounded() {
     return !windows.isEmpty() && windows.end() != WindowRange.UNBOUNDED_END;

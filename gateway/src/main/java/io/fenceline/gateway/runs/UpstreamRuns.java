@@ -80,7 +80,7 @@ final class UpstreamRuns {
   /** Returns the batch run to wait for, or nothing once the link's windows are ready. */
   Optional<RunId> publishWindows(
       RunningRun reader, UpstreamLink link, @Nullable ContentHash snapshotId) {
-    FlowState state = flows.pinUpstreamWindows(link.flowId(), link.windows());
+    FlowState state = pinWindows(reader, link);
     if (!RunLinks.of(reader.status()).recomputesUpstreams()
         && !(state.hasUncheckedWindows() && link.loadFlow(storedFlows).plan().checksIntegers())) {
       if (state.unstored().isEmpty()) {
@@ -107,6 +107,27 @@ final class UpstreamRuns {
     return run.state() == RunState.SUCCEEDED ? Optional.empty() : Optional.of(run.runId());
   }
 
+  private FlowState pinWindows(RunningRun reader, UpstreamLink link) {
+    FlowState state = flows.getFlowState(link.flowId(), link.windows());
+    if (!state.canExpire()) {
+      return state;
+    }
+    // Only published windows can have been evicted, and a stream's are pinned after its first call.
+    WindowRange windows = link.windows();
+    if (!state.gaps().isEmpty() && state.gaps().getLast().end() == windows.end()) {
+      windows = new WindowRange(windows.start(), state.gaps().getLast().start());
+    }
+    try {
+      admission.getPins().admitWindows(link.flowId(), windows, reader.status().owner());
+    } catch (FencelineException e) {
+      throw e.getErrorCode() == ErrorCode.QUOTA_EXCEEDED
+          ? new UpstreamException(
+              e.getErrorCode(), "Cannot keep '%s': %s".formatted(link.reference(), e.getMessage()))
+          : e;
+    }
+    return flows.pinUpstreamWindows(link.flowId(), link.windows());
+  }
+
   /** Returns whether a run that the cluster started for {@code onSealRun} is unfinished. */
   boolean isPublishingFor(RunStatus onSealRun) {
     return flows.getFlowState(onSealRun.flowId(), new WindowRange(0, 0)).runs().stream()
@@ -116,7 +137,7 @@ final class UpstreamRuns {
 
   /** Makes sure that a stream is publishing the first missing window of {@code link}. */
   void shareOrStartStream(RunningRun reader, UpstreamLink link) {
-    FlowState state = flows.pinUpstreamWindows(link.flowId(), link.windows());
+    FlowState state = pinWindows(reader, link);
     long firstMissing = state.unstored().getFirst().start();
     long end = WindowRange.UNBOUNDED_END;
     for (RunningRun other : state.runs()) {
@@ -201,7 +222,9 @@ final class UpstreamRuns {
                 .findFirst()
                 .orElseGet(() ->
                     restorer.submitRestoration(
-                        evicted, "/" + reader.status().runId() + "/" + reader.retryCount())))
+                        evicted,
+                        "/" + reader.status().runId() + "/" + reader.retryCount(),
+                        reader.status().owner())))
         .map(run -> checkNotFailed(run, link).runId());
   }
 

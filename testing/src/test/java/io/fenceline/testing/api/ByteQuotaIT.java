@@ -123,6 +123,61 @@ class ByteQuotaIT {
     await().atMost(Duration.ofMinutes(1)).until(() -> getResultBytes(user) <= 120_000);
   }
 
+  @Test
+  void refusesAnAliasThatWouldKeepEvictedRowsBeyondTheQuota() {
+    Path user = addUser("alice", 120_000);
+    publishAndEvict(user, "first", 11);
+    publishAndEvict(user, "second", 12);
+
+    runCliAs(user, "flow", "alias", "first@1", "production").requireOutput();
+
+    assertFailure(runCliAs(user, "flow", "alias", "second@1", "production"), 1, "QUOTA_EXCEEDED");
+    runCliAs(user, "flow", "alias", "first@1", "staging").requireOutput();
+  }
+
+  @Test
+  void refusesARerunThatWouldKeepEvictedOrRestoredRowsBeyondTheQuota() {
+    Path user = addUser("rerunner", 120_000);
+    publishAndEvict(user, "first", 21);
+    String runId = publishAndEvict(user, "second", 22);
+    runCliAs(user, "run", writeFlow("first", 21)).requireOutput();
+
+    assertFailure(runCliAs(user, "run", writeFlow("second", 22)), 1, "QUOTA_EXCEEDED");
+    runCliAs(user, "results", "get", runId).requireOutput();
+    assertFailure(runCliAs(user, "run", writeFlow("second", 22)), 1, "QUOTA_EXCEEDED");
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> getResultBytes(user) <= 120_000);
+  }
+
+  @Test
+  void chargesEvictedRowsToTheUserWhoseFlowKeepsThem() {
+    Path owner = addUser("bob", 120_000);
+    Path reader = addUser("carol", 120_000);
+    publishAndEvict(owner, "first", 31);
+    publishAndEvict(owner, "second", 32);
+    String text = "input \"bob:%s@1\" as signal\nbar 1d\noutput y = cs_mean(last(signal.x))";
+
+    runCliAs(reader, "run", cluster.writeFile("a.flow", text.formatted("first"))).requireOutput();
+
+    assertThat(getResultBytes(owner)).isZero();
+    assertFailure(
+        runCliAs(reader, "run", cluster.writeFile("b.flow", text.formatted("second"))),
+        1,
+        "user carol",
+        "max_stored_bytes");
+  }
+
+  /** Returns the id of a run whose result has about 80 kB. */
+  private static String publishAndEvict(Path user, String name, int offset) {
+    String runId = runCliAs(user, "run", writeFlow(name, offset), "--retain=1s").requireOutput();
+    await().atMost(Duration.ofMinutes(1)).until(() -> getResultBytes(user) == 0);
+    return runId;
+  }
+
+  private static Path writeFlow(String name, int offset) {
+    return cluster.writeFile(name + ".flow", "flow " + name + "\n" + DAILY.formatted(offset));
+  }
+
   private static Path addUser(String name, long maxByteCount) {
     return ApiCluster.addUser(cluster, name, "analyst", "--max-stored-bytes=" + maxByteCount);
   }
