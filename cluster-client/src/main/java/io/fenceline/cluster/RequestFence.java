@@ -29,7 +29,8 @@ import java.util.function.Supplier;
 public final class RequestFence {
   private static final ScopedValue<RequestFence> CURRENT = ScopedValue.newInstance();
   private static final int MAX_ATTEMPT_COUNT = 20;
-  private static final long MAX_EARLY_TOKEN_AGE_NANOS = RequestToken.CONCURRENCY_INTERVAL_NANOS / 4;
+  private static final long MAX_EARLY_TOKEN_AGE_NANOS =
+      RequestToken.CONCURRENCY_INTERVAL_NANOS * 3 / 4;
 
   private final GroupClient groups;
   private final Runnable connectionCheck;

@@ -3,6 +3,7 @@ package io.fenceline.coordinator.scheduler;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.gate.WorkProtocol.DispatchWork;
+import io.fenceline.coordinator.gate.WorkProtocol.WatchWork;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
@@ -51,6 +52,7 @@ final class SchedulerLoop implements AutoCloseable {
   private final TimeSource timeSource;
   private final Scheduler scheduler;
   private final AdvisoryRequests advisoryRequests;
+  private final Outbox outbox = new Outbox();
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private final Map<Long, CompletableFuture<?>> pendingReplies = new ConcurrentHashMap<>();
   private final AtomicLong nextReplyId = new AtomicLong();
@@ -128,8 +130,9 @@ final class SchedulerLoop implements AutoCloseable {
           expirePolls();
           cachedLoad = null;
         }
-        scheduler.deliverDirectives(pollsByDeadline::containsKey, this::answerPoll);
         scheduler.dispatchWork().forEach(this::sendDispatch);
+        scheduler.deliverDirectives(pollsByDeadline::containsKey, this::answerPoll);
+        outbox.sendMessages(/* isBusy= */ !actions.isEmpty());
         advisoryRequests.answerRequests();
         if (observedNanos >= nextEstimateNanos) {
           nextEstimateNanos = observedNanos + Times.SECOND;
@@ -152,14 +155,14 @@ final class SchedulerLoop implements AutoCloseable {
         scheduler.recordPoll(poll);
         watchConnection(poll.workerId(), caller);
       }
-      case ReportProgress report -> reply.complete(scheduler.recordProgress(report));
+      case ReportProgress report -> sendReply(reply, scheduler.recordProgress(report));
       case ListWaitReasons(var runIds) ->
           advisoryRequests.addRequest(
               () -> reply.complete(scheduler.listWaitReasons(runIds)),
               () -> reply.complete(Map.of()));
       case GetClusterLoad _ -> {
         cachedLoad = cachedLoad == null ? scheduler.getLoad() : cachedLoad;
-        reply.complete(cachedLoad);
+        sendReply(reply, cachedLoad);
       }
     }
   }
@@ -188,13 +191,23 @@ final class SchedulerLoop implements AutoCloseable {
   private void answerPoll(NodeId workerId, Directives directives) {
     Poll poll = pollsByDeadline.remove(workerId);
     if (poll != null) {
-      poll.reply().complete(directives);
+      sendReply(poll.reply(), directives);
     }
   }
 
+  private void sendReply(CompletableFuture<Object> reply, Object value) {
+    outbox.addMessage(() -> reply.complete(value));
+  }
+
   private void watchShard(GroupId groupId) {
+    WatchWork watch = scheduler.createWatch(groupId);
+    outbox.addMessage(() -> sendWatch(watch));
+  }
+
+  private void sendWatch(WatchWork watch) {
+    GroupId groupId = watch.groupId();
     groupClient
-        .send(scheduler.createWatch(groupId))
+        .send(watch)
         .thenAccept(update -> actions.add(() -> scheduler.applyUpdate(groupId, update)))
         .exceptionallyAsync(
             failure -> {

@@ -1,9 +1,10 @@
 package io.fenceline.protocol.gate;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.transport.Address;
+import io.fenceline.transport.codec.CompactCodec;
+import io.fenceline.transport.codec.CompactWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +133,13 @@ public record RunSpec(
 
   /** Unlike {@link #equals}, it compares the contents of arrays. */
   public boolean hasSameContent(RunSpec other) {
-    return Arrays.equals(Codec.encode(this), Codec.encode(other));
+    return Arrays.equals(encodeCompactly(), other.encodeCompactly());
+  }
+
+  private byte[] encodeCompactly() {
+    var writer = new CompactWriter();
+    CompactCodec.of(RunSpec.class).writeValue(writer, this);
+    return writer.toBytes();
   }
 
   public RunSpec withFlow(FlowDescriptor newFlow) {
