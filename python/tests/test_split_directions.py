@@ -43,9 +43,7 @@ def split_client(cluster):
 def test_refuses_an_adjustment_that_enlarges_the_jumps(
     split_client, column, ratios, wrong_operator, right_operator
 ):
-    with pytest.raises(
-        fenceline.InvalidRequestError, match=rf"\{right_operator} adjustment_factor"
-    ):
+    with pytest.raises(fenceline.CompileError, match=rf"\{right_operator} adjustment_factor"):
         split_client.run_flow(FLOW.format(column=column, ratios=ratios, operator=wrong_operator))
 
     run = split_client.run_flow(FLOW.format(column=column, ratios=ratios, operator=right_operator))

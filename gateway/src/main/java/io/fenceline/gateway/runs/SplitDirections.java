@@ -3,6 +3,8 @@ package io.fenceline.gateway.runs;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.schedule.Schedule;
@@ -10,7 +12,6 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.plan.ColumnAdjustment;
 import io.fenceline.gateway.flows.BoundFlow;
-import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.ArrayList;
@@ -84,7 +85,9 @@ final class SplitDirections {
       String problem =
           adjustment.describeReversal(
               "that enlarges its jump at each of %d sampled splits".formatted(exponents.size()));
-      Arguments.checkArgument(exponents.size() < MIN_SPLIT_COUNT && !contradictsName, problem);
+      if (exponents.size() >= MIN_SPLIT_COUNT || contradictsName) {
+        throw new FencelineException(ErrorCode.COMPILE_ERROR, problem);
+      }
       return Optional.of(problem);
     }
     boolean isConfirmed =
