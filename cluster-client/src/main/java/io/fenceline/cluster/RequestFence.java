@@ -84,8 +84,8 @@ public final class RequestFence {
   }
 
   /**
-   * As {@link #openUnrecorded(GroupClient, Runnable, long, List)}, but without a read while the
-   * request is too young to have been overtaken.
+   * As {@link #openUnrecorded(GroupClient, Runnable, long, List)}, but without a read if there are
+   * no targets, or the request is too young to have been overtaken.
    *
    * @param earlyToken the result of {@link #createToken(ReadRequestFence.Reply, long)}
    */
@@ -96,7 +96,7 @@ public final class RequestFence {
       List<String> targets,
       RequestToken earlyToken) {
     connectionCheck.run();
-    return System.nanoTime() - arrivalNanos < MAX_EARLY_TOKEN_AGE_NANOS
+    return targets.isEmpty() || System.nanoTime() - arrivalNanos < MAX_EARLY_TOKEN_AGE_NANOS
         ? new RequestFence(groups, connectionCheck, arrivalNanos, earlyToken, true)
         : openUnrecorded(groups, connectionCheck, arrivalNanos, targets);
   }
@@ -208,6 +208,13 @@ public final class RequestFence {
 
   private static RequestToken createToken(long startTime, long checkTime, long arrivalNanos) {
     return new RequestToken(startTime, checkTime, startTime - (System.nanoTime() - arrivalNanos));
+  }
+
+  /** Tells whether {@code failure} refused a command because a later request had overtaken it. */
+  public static boolean isOvertaken(FencelineException failure) {
+    return failure.getErrorCode() == ErrorCode.TIMEOUT
+        && failure.getCause() instanceof FencelineException refusal
+        && refusal.getErrorCode() == ErrorCode.CANCELLED;
   }
 
   /** The clients repeat a request after this error. */

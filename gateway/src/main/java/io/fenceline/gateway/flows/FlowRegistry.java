@@ -127,6 +127,23 @@ public final class FlowRegistry {
       boolean isRepeat,
       RequestFence fence,
       List<String> targets) {
+    try {
+      recordSubmission(flow, runs, isRepeat, fence, targets);
+    } catch (FencelineException e) {
+      if (isRepeat || !RequestFence.isOvertaken(e)) {
+        throw e;
+      }
+      // Under a busy name, the client's repeat would only find that nothing is left to record.
+      recordSubmission(flow, runs, /* isRepeat= */ true, fence, targets);
+    }
+  }
+
+  private void recordSubmission(
+      NamedFlow flow,
+      List<RunStatus> runs,
+      boolean isRepeat,
+      RequestFence fence,
+      List<String> targets) {
     History history = histories.get(flow);
     RunStatus run = runs.getLast();
     var submission = new SubmissionHistory.Entry(run.flowId(), run.runId());

@@ -148,9 +148,9 @@ final class RunSubmissionService {
   }
 
   /**
-   * Opens the fence after the planning, which can outlast the client's timeout. An overtaken sweep
-   * is refused only after its runs have started: its repeat then needs no planning, which single
-   * runs could overtake again.
+   * Opens the fence after the planning, which can outlast the client's timeout. Only a stream is
+   * refused here if it is overtaken. Other runs start first: their repeat then needs no planning,
+   * during which it could be overtaken again.
    */
   private Batch planBatch(HttpCall call, RunRequest request, Map<String, List<Double>> grid) {
     Principal user = call.getPrincipal();
@@ -168,7 +168,10 @@ final class RunSubmissionService {
       NamedFlow flow = getFlow(user.name(), specs.getFirst().metadata());
       flowRegistry.prefetchVersions(
           flow, specs.stream().map(spec -> spec.flow().flowId()).toList());
-      targets = grid.isEmpty() ? listTargets(flow, keyTargets) : keyTargets;
+      targets =
+          grid.isEmpty() && canUndoStop(specs.getFirst())
+              ? listTargets(flow, keyTargets)
+              : keyTargets;
     }
     return new Batch(call, submissions, state.openFence(targets), keyTargets);
   }

@@ -248,6 +248,14 @@ class AbandonedRequestIT {
         () -> cluster.getClient().runFlow(RunRequest.builder(text + 3).build()));
 
     assertThat(cluster.runCli("results", "get", "undone@latest").requireOutput()).endsWith(",3.0");
+    assertThat(
+            cluster
+                .runCli("runs", "list", "--flow=undone")
+                .requireOutput()
+                .lines()
+                .filter(line -> line.contains("undone")))
+        .as("The overtaken run has started, so its repeat needs no planning")
+        .hasSize(4);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.runs.Run;
@@ -14,13 +15,18 @@ import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunLinks;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.FenceTargets;
+import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.SubmissionHistory;
+import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
@@ -123,6 +129,35 @@ class FlowVersionIT {
     runVersion("concurrent", 32);
     requests.forEach(client::runFlow);
     assertThat(pipelines.readRows("concurrent@latest")).containsExactly("A,32.0");
+  }
+
+  @Test
+  void overtakenSubmissionSucceedsIfALaterRunHasBecomeTheLatest() {
+    runVersion("busy", 41);
+    Run later = runVersion("busy", 42);
+    // Dates that submission a day ahead, so that it overtakes the next request and follows its run.
+    long time = cluster.getContext().getTimeSource().getWallNanos() + Times.DAY;
+    catalog.call(
+        new FencedCatalogCommand(
+            new CatalogCommand.RecordSubmission(
+                "admin/busy/",
+                new SubmissionHistory.Entry(later.flowId(), new RunId("r0-later")),
+                time,
+                false,
+                0,
+                null,
+                List.of(),
+                List.of(FenceTargets.formatFlowName("admin/busy/"))),
+            new RequestToken(time, time, time)));
+
+    new FencelineClient(
+            ClientConfig.read(cluster.getDirectory().getClientConfigFile()), Duration.ZERO)
+        .runFlow(RunRequest.builder(FLOW.formatted("busy", 41)).build());
+
+    assertThat(listVersions("busy"))
+        .filteredOn(FlowApi.FlowVersion::isLatest)
+        .extracting(FlowApi.FlowVersion::flowId)
+        .containsExactly(later.flowId());
   }
 
   @Test
