@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
@@ -48,6 +49,11 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
       split = ",",
       description = "The load of each step of 15 s, as a multiple of the capacity.")
   private List<Double> factors = List.of(0.3, 0.3, 5.0, 5.0, 5.0, 5.0);
+
+  @Option(
+      names = "--capacity",
+      description = "Runs a second that replace the measured capacity, to offer two builds one load.")
+  private @Nullable Double fixedCapacity;
 
   @Option(names = "--recovery-steps", description = "Further steps, with only the light users.")
   private int recoveryStepCount = 22;
@@ -81,8 +87,9 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
     var feed = new TickFeed(admin, options.data, clock, Double.POSITIVE_INFINITY);
     var live = new LiveLoad(admin, () -> admin, generator, clock, streamCount, WARM_UP_SECONDS);
 
-    double capacity = measureCapacity(executor, analysts, generator);
-    System.out.printf("Capacity: %.1f runs/s%n", capacity);
+    double measuredCapacity = measureCapacity(executor, analysts, generator);
+    System.out.printf("Capacity: %.1f runs/s%n", measuredCapacity);
+    double capacity = fixedCapacity == null ? measuredCapacity : fixedCapacity;
     long startTermSum = readTermSum(admin);
     if (killStep >= 0) {
       var _ = clock.scheduleTask(killStep * STEP_SECONDS, () -> killWorker(clock));

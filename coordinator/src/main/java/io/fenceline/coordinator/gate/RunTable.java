@@ -100,21 +100,23 @@ final class RunTable {
         runningRuns.values().stream()
             .filter(run -> (state == null || state == run.state) && run.submitTime < beforeTime)
             .filter(run -> owner == null || owner.equals(run.spec.owner()));
-    Key prefix = createIndexPrefix(owner, state);
     Stream<Run> ended =
-        records
-            .listRange(
-                prefix.add(~beforeTime).getPrefixEnd(),
-                prefix.getPrefixEnd(),
-                maxCount,
-                RunId.class)
-            .stream()
-            .map(this::requireRun);
+        state == RunState.RUNNING ? Stream.empty() : streamEndedRuns(owner, state, beforeTime, maxCount);
     return Stream.concat(running, ended)
         .map(Run::toStatus)
         .sorted(Comparator.comparingLong(RunStatus::submitTime).reversed())
         .limit(maxCount)
         .toList();
+  }
+
+  private Stream<Run> streamEndedRuns(
+      @Nullable String owner, @Nullable RunState state, long beforeTime, int maxCount) {
+    Key prefix = createIndexPrefix(owner, state);
+    return records
+        .listRange(
+            prefix.add(~beforeTime).getPrefixEnd(), prefix.getPrefixEnd(), maxCount, RunId.class)
+        .stream()
+        .map(this::requireRun);
   }
 
   List<RunStatus> listFailedStreams(long afterTime) {

@@ -82,6 +82,8 @@ final class RunPlanner {
   private final InputTimes inputTimes;
   private final SplitDirections splitDirections;
   private final FlowClient flows;
+  private final PlanningQueue queue =
+      new PlanningQueue(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), System::nanoTime);
 
   RunPlanner(ClusterClients cluster, FlowBinder binder, InputTimes inputTimes) {
     this.cluster = cluster;
@@ -112,7 +114,8 @@ final class RunPlanner {
                 owner, request.flow(), combinations.get(index), datasets, state::checkReader);
     BiFunction<ContentHash, Integer, RunId> runIds =
         (flowId, index) -> cluster.gate().createRunId(flowId, owner, idempotencyKey + "/" + index);
-    BoundFlow firstFlow = compiler.apply(0);
+    // This step seldom waits for another node, and its permits limit the inflow of the later ones.
+    BoundFlow firstFlow = queue.callWithPermit(owner, () -> compiler.apply(0));
     RunId firstRunId = runIds.apply(firstFlow.plan().getFlowId(), 0);
     ContentHash sweepId = grid.isEmpty() ? null : createSweepId(firstRunId, request.flow());
     // An attempt starts this run first. The gate recognizes a later one that has overtaken it.
