@@ -133,6 +133,9 @@ final class BlockSeries {
 
   private long currentBar = Long.MIN_VALUE;
 
+  /** The last result of {@link #findFirstIndex}. */
+  private int lastIndex;
+
   private @Nullable PartitionJoiner joiner;
   private @Nullable MappedBlock joinedBlock;
 
@@ -272,7 +275,13 @@ final class BlockSeries {
 
   /** Returns the index of the first block that ends at or after {@code bar}. */
   private int findFirstIndex(long bar) {
-    return BinarySearch.findFirst(
-        0, blocks.size(), each -> blocks.get(each).block.getLastBar() >= bar);
+    // A lookback reads its bars in order, so most are in the block of the previous one.
+    BlockPartition last = lastIndex < blocks.size() ? blocks.get(lastIndex).block : null;
+    if (last == null || bar < last.getFirstBar() || bar > last.getLastBar()) {
+      lastIndex =
+          BinarySearch.findFirst(
+              0, blocks.size(), each -> blocks.get(each).block.getLastBar() >= bar);
+    }
+    return lastIndex;
   }
 }
