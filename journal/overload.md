@@ -165,6 +165,33 @@ without a bucket. Other work shared the 4 cores at a load average of 90 to 220, 
 The seed 9201 then ran once more at f5eb8f00, on 4 cores that were its own except in the last minutes. It passed, but narrowly: the run with that lookback failed twice at its deadline, and succeeded after 246 s.
 Starting JVMs and compiling their code takes about 40% of the campaign's CPU time.
 
+## A bound on planning
+
+The same benchmark ran on 4 cores of a machine with a load average of 130 to 320, with two workers of 950 MB. Its closed loop measured 3.0 to 7.6 runs a second in four trials, so the new option `--capacity` now offers two builds the same load.
+The first trial, at 1a2421bd and under a profiler, offered 38 runs a second. Its slowest light runs took 17 s, of which 10 were their submission, 4 their download and under 0.1 their evaluation. A feed batch took 17 s too.
+**The scheduler was not the cause: the gateway was.** It planned every submission at once, with about one core.
+
+`PlanningQueue` now bounds the compilations. These two trials had one build and 38 runs a second, which was over nine times their closed loops' rate. Cells are ranges over the four steps of the peak.
+
+| measure | no bound | two permits |
+|---|---|---|
+| closed loop, runs/s | 3.0 | 3.9 |
+| runs a second in the peak | 0.4 to 2.5 | 2.6 to 6.3 |
+| light users' p50, s | 6 to 47 | 1.4 to 2.7 |
+| their slowest run, s | some never ended | 23 |
+| lag p99, s | 1.4 to 28 | 0.36 to 1.4 |
+| slowest feed acknowledgement, s | 32 | 1.5 |
+| runs that failed in their clients | 1,264 | 0 |
+
+It is one pair, and the machine was slower for the trial without a bound. Both ended with about 2,000 runs queued.
+
+| option | outcome |
+|---|---|
+| A permit for all of a submission's planning | Not built. Planning waits for the catalog, a shard and sometimes a scan, so that would cap a gateway at a few hundred runs a second |
+| A permit for the compilation only | Chosen. If the later steps pile up, the compilations get less CPU time, which limits their inflow |
+| A lower thread priority | Not built. A request's thread cannot raise its priority again |
+| Refuse heavy users as soon as the scheduler has a backlog | Not built. The manual promises that excess work waits, up to `max_queue_seconds` |
+
 ## What is left
 
 - Since the scalar kernels, only the seed 9201 has run on 4 cores of its own, and none with a bucket. A warm-up that outlives its attempt would remove the remaining failure.

@@ -24,10 +24,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
@@ -52,7 +52,8 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--capacity",
-      description = "Runs a second that replace the measured capacity, to offer two builds one load.")
+      description =
+          "Runs a second that replace the measured capacity, to offer two builds one load.")
   private @Nullable Double fixedCapacity;
 
   @Option(names = "--recovery-steps", description = "Further steps, with only the light users.")

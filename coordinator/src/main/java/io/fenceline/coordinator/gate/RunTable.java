@@ -101,7 +101,9 @@ final class RunTable {
             .filter(run -> (state == null || state == run.state) && run.submitTime < beforeTime)
             .filter(run -> owner == null || owner.equals(run.spec.owner()));
     Stream<Run> ended =
-        state == RunState.RUNNING ? Stream.empty() : streamEndedRuns(owner, state, beforeTime, maxCount);
+        state == RunState.RUNNING
+            ? Stream.empty()
+            : streamEndedRuns(owner, state, beforeTime, maxCount);
     return Stream.concat(running, ended)
         .map(Run::toStatus)
         .sorted(Comparator.comparingLong(RunStatus::submitTime).reversed())

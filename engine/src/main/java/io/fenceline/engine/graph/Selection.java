@@ -63,7 +63,9 @@ final class Selection implements Workspace {
   }
 
   private double[] acquireRow(int width) {
-    return leasesByWidth.computeIfAbsent(width, each -> RowPool.SHARED.openLease(each)).acquireRow();
+    return leasesByWidth
+        .computeIfAbsent(width, each -> RowPool.SHARED.openLease(each))
+        .acquireRow();
   }
 
   private double[] acquireRow(int width, double value) {

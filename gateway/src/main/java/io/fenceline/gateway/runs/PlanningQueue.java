@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 
 /**
  * Bounds the submissions that a gateway compiles at once, and lets the users who have recently
- * submitted least go first. Hundreds of runnable planners would otherwise starve the gateway's other
- * threads, such as those of feeds and downloads. Thread-safe.
+ * submitted least go first. Hundreds of runnable planners would otherwise starve the gateway's
+ * other threads, such as those of feeds and downloads. Thread-safe.
  */
 final class PlanningQueue {
   /** A planner that takes longer waits for something, such as a scan, and no longer counts. */

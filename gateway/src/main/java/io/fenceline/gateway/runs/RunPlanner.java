@@ -83,7 +83,8 @@ final class RunPlanner {
   private final SplitDirections splitDirections;
   private final FlowClient flows;
   private final PlanningQueue queue =
-      new PlanningQueue(Math.max(2, Runtime.getRuntime().availableProcessors() / 2), System::nanoTime);
+      new PlanningQueue(
+          Math.max(2, Runtime.getRuntime().availableProcessors() / 2), System::nanoTime);
 
   RunPlanner(ClusterClients cluster, FlowBinder binder, InputTimes inputTimes) {
     this.cluster = cluster;
