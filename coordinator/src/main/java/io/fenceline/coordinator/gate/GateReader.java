@@ -51,8 +51,7 @@ final class GateReader {
           state.history.listEvents(list.runId(), list.afterSequence(), clampLimit(list.limit()));
       case GetGateStatistics _ ->
           state.counters.toStatistics(
-              countBy(state.leases.listLeases(), Lease::holder),
-              countBy(state.runs.listRunningRuns(), run -> run.spec.owner()));
+              countBy(state.leases.listLeases(), Lease::holder), state.runs.countRunningByOwner());
     };
   }
 

@@ -19,8 +19,6 @@ import io.fenceline.raft.state.LogTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends runs. Invariant: only a running run has tasks. */
@@ -191,23 +189,23 @@ final class RunCommands {
   }
 
   private boolean fitsReserve(RunSpec spec, GateLimits limits) {
-    List<RunSpec> specs =
-        Stream.concat(state.runs.listRunningRuns().stream().map(run -> run.spec), Stream.of(spec))
-            .toList();
-    return fitsReserve(specs, spec.owner(), _ -> 1, limits.maxRunningRunCount())
+    RunTable runs = state.runs;
+    long byteCount = RunTable.countOpaqueBytes(spec);
+    return fitsReserve(
+            runs.getRunningCount() + 1,
+            runs.getRunningCount(spec.owner()) + 1,
+            limits.maxRunningRunCount())
         && fitsReserve(
-            specs, spec.owner(), RunTable::countOpaqueBytes, limits.maxOpaqueByteCount());
+            runs.getOpaqueByteCount() + byteCount,
+            runs.getOpaqueByteCount(spec.owner()) + byteCount,
+            limits.maxOpaqueByteCount());
   }
 
   /**
    * Above {@code limit}, an owner may use only as much as it leaves of the reserve. So one owner's
    * runs never exclude another's.
    */
-  private static boolean fitsReserve(
-      List<RunSpec> specs, String owner, ToLongFunction<RunSpec> getUsage, long limit) {
-    long totalUsage = specs.stream().mapToLong(getUsage).sum();
-    long ownerUsage =
-        specs.stream().filter(spec -> spec.owner().equals(owner)).mapToLong(getUsage).sum();
+  private static boolean fitsReserve(long totalUsage, long ownerUsage, long limit) {
     return totalUsage <= limit || ownerUsage <= limit + limit / RESERVE_DIVISOR - totalUsage;
   }
 

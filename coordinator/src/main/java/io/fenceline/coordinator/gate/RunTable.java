@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,14 @@ final class RunTable {
   private final RunSpecTable specs;
   private final Map<RunId, Run> runningRuns = new HashMap<>();
   private final Map<ContentHash, ActiveFlow> activeFlows = new HashMap<>();
+  private final Map<String, OwnerRuns> runsByOwner = new HashMap<>();
   private long opaqueByteCount;
+
+  /** One owner's running runs, so that no submission visits those of all owners. */
+  private static final class OwnerRuns {
+    final Map<RunId, Run> runs = new HashMap<>();
+    long opaqueByteCount;
+  }
 
   RunTable(RecordStore records, PublicationIndex publications) {
     this.records = records;
@@ -50,6 +58,20 @@ final class RunTable {
   /** Returns the size of the definitions and metadata of the running runs. */
   long getOpaqueByteCount() {
     return opaqueByteCount;
+  }
+
+  long getOpaqueByteCount(String owner) {
+    return getOwnerRuns(owner).opaqueByteCount;
+  }
+
+  int getRunningCount(String owner) {
+    return getOwnerRuns(owner).runs.size();
+  }
+
+  Map<String, Long> countRunningByOwner() {
+    Map<String, Long> counts = new HashMap<>();
+    runsByOwner.forEach((owner, owned) -> counts.put(owner, (long) owned.runs.size()));
+    return counts;
   }
 
   int getRunningCount() {
@@ -97,9 +119,10 @@ final class RunTable {
   List<RunStatus> listRuns(
       @Nullable String owner, @Nullable RunState state, long beforeTime, int maxCount) {
     Stream<Run> running =
-        runningRuns.values().stream()
-            .filter(run -> (state == null || state == run.state) && run.submitTime < beforeTime)
-            .filter(run -> owner == null || owner.equals(run.spec.owner()));
+        (owner == null ? runningRuns : getOwnerRuns(owner).runs)
+            .values().stream()
+                .filter(
+                    run -> (state == null || state == run.state) && run.submitTime < beforeTime);
     Stream<Run> ended =
         state == RunState.RUNNING
             ? Stream.empty()
@@ -160,6 +183,12 @@ final class RunTable {
     }
     runningRuns.remove(runId);
     opaqueByteCount -= countOpaqueBytes(run.spec);
+    OwnerRuns owned = getOwnerRuns(run.spec.owner());
+    owned.runs.remove(runId);
+    owned.opaqueByteCount -= countOpaqueBytes(run.spec);
+    if (owned.runs.isEmpty()) {
+      runsByOwner.remove(run.spec.owner());
+    }
     run.state = state;
     run.failure = failure;
     run.finishTime = time.wallNanos();
@@ -181,6 +210,10 @@ final class RunTable {
     indexRun(run);
   }
 
+  private OwnerRuns getOwnerRuns(String owner) {
+    return Objects.requireNonNullElseGet(runsByOwner.get(owner), OwnerRuns::new);
+  }
+
   private Run loadRun(Run.Stored stored) {
     return new Run(specs.getSpec(stored.runId()), stored);
   }
@@ -190,6 +223,9 @@ final class RunTable {
     flow.runs().add(run);
     runningRuns.put(run.spec.runId(), run);
     opaqueByteCount += countOpaqueBytes(run.spec);
+    OwnerRuns owned = runsByOwner.computeIfAbsent(run.spec.owner(), _ -> new OwnerRuns());
+    owned.runs.put(run.spec.runId(), run);
+    owned.opaqueByteCount += countOpaqueBytes(run.spec);
     if (run.spec.reusesPublications()) {
       run.finishedWindows = flow.publishedWindows();
     }

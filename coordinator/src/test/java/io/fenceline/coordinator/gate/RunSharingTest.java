@@ -96,6 +96,25 @@ class RunSharingTest {
     assertThat(gate.call(createLargeSubmission("carol")).state()).isEqualTo(RunState.RUNNING);
   }
 
+  @Test
+  void ownersShareOfTheReserveFollowsCancellationsRetriesAndRestarts() {
+    for (int index = 0; index < 32; index++) {
+      gate.call(createLargeSubmission("alice"));
+    }
+    List<RunId> runIds =
+        Stream.generate(() -> gate.call(createLargeSubmission("bob")).runId()).limit(4).toList();
+
+    gate.call(new CancelRun(runIds.get(0)));
+    gate.call(new CancelRun(runIds.get(1)));
+    gate.call(new RetryRun(runIds.get(0)));
+    gate.call(createLargeSubmission("bob"));
+    gate.assertRejected(new RetryRun(runIds.get(1)), ErrorCode.QUOTA_EXCEEDED);
+    gate.group.restartReplica();
+
+    gate.assertRejected(createLargeSubmission("bob"), ErrorCode.QUOTA_EXCEEDED);
+    assertThat(listRuns("bob", RunState.RUNNING, Long.MAX_VALUE)).hasSize(4);
+  }
+
   /** Its definition has 1 MiB. */
   private SubmitRun createLargeSubmission(String owner) {
     RunSpec spec = gate.createSpec(owner, RunMode.BATCH, WINDOWS);
