@@ -76,6 +76,8 @@ These trials alternated on 4 shared vCPUs. They are of a synthetic load with a h
 | fixed, a third mapped ahead, a reserve of 20% | 43; 43 | 567; 369 | 32; 21 | 0.15; 0.07 | 6; 6 | 4.1; 4.1 |
 | **fixed, a quarter mapped ahead, a reserve of 25%** | 43; 43; 43 | 478; 540; 432 | 45; 43; 39 | 0.14; 0.14; 0.13 | 6; 6; 6 | 3.7; 3.8; 3.8 |
 
+With live data that grew to 78% of the heap, the growing heap paused for 2,012 and 1,388 ms in all, and at most for 97. The fixed one paused for 485 and 527 ms, at most for 39, and had no evacuation failure.
+
 The cost is memory under a light but lasting load. The desk's workers were near their limit before. Smaller heaps still grow, because their hosts may need the memory.
 
 ## What is left

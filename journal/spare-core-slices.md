@@ -25,6 +25,8 @@ A shorter slice has fewer keys in its universe and a smaller state, which pays f
 | Lower thresholds in `SliceSplitter` | Not built. It decides after a slice's warm-up, so the new thread's warm-up comes on top of that |
 | **The worker adds slices before it starts, for the cores that other short runs and other processes leave** | Chosen. Each task takes its part of the run's windows of those cores, so the run's first task leaves some to its second |
 
+The plan estimates a slice's set-up at about half of its measured time, so a further slice must compute for three times that estimate. With 1.5, a one-year run would have had slices of 25 windows.
+
 Its gain in a cluster needs idle cores, and was not measured on the 4 vCPUs of these trials.
 
 ## Changes to the evaluator
@@ -34,6 +36,10 @@ Its gain in a cluster needs idle cores, and was not measured on the 4 vCPUs of t
 | **A masked source compresses a dense row with vectors,** straight from native memory, instead of gathering its keys | 197 | 182 |
 | Nodes that are needed only within a step share rows, as registers do ([patch](patches/temporary-rows.patch)): interactive; large | 231; 1,759 | 226; 1,776 |
 | Passes with a fixed set of rows for the blocks of `ts_beta` and `ts_corr`, and sums of four vectors at once ([patch](patches/fixed-row-passes.patch)) | 211 | 208 |
+| No comparison of a batch source's sorted keys, in two trials | 178; 185 | 178; 181 |
+| That, and 32 widths of rows for each doubling instead of 8, which allocated 11 MB more a run | 178; 185 | 176; 179 |
+
+Only the first is in the product. In a cluster's workers, it took reading from 16% of the slices' samples to 10%.
 
 [Earlier trials](task-overheads.md#what-failed) had found reading bound by memory. It is also bound by instructions, because the vCPUs share cores. Microseconds for a mapped row of 7,000 float64, as the median of nine passes over 450 MB:
 

@@ -50,9 +50,7 @@ final class HeapPrefaulter {
   private long populatedByteCount;
 
   /** Whether the whole heap is committed. Its headroom is then mapped before there is any load. */
-  private final boolean isHeapFixed =
-      Boolean.getBoolean("fenceline.prefaultsIdleHeap")
-          && Runtime.getRuntime().totalMemory() == Runtime.getRuntime().maxMemory();
+  private final boolean isHeapFixed = Boolean.getBoolean("fenceline.hasFixedHeap");
 
   private HeapPrefaulter() {}
 

@@ -16,8 +16,11 @@ public final class WindowSlices {
   /** An estimated gain below this is not worth the further warm-ups. */
   private static final double MIN_GAIN = 1.05;
 
-  /** A slice for a spare core computes this many times as long as its set-up and warm-up. */
-  private static final double MIN_SETUP_RATIO = 1.5;
+  /**
+   * A slice for a spare core computes this many times as long as its estimated set-up, which is
+   * about half of the real one.
+   */
+  private static final double MIN_SETUP_RATIO = 3;
 
   /** A shorter slice gains little beside the staging of its own part. */
   private static final long MIN_SLICE_NANOS = 10_000_000;

@@ -72,6 +72,7 @@ public final class JvmOptions {
   private static final String HOST_CORES_PROPERTY = "fenceline.hostCoreCount";
 
   private static final String PREFAULT_OPTION = "-Dfenceline.prefaultsHeap=true";
+  private static final String FIXED_HEAP_OPTION = "-Dfenceline.hasFixedHeap=";
 
   /** A smaller heap is on a host whose user may need the memory of an idle worker. */
   private static final int MIN_PREFAULTED_HEAP_MEGABYTES = 6144;
@@ -100,6 +101,7 @@ public final class JvmOptions {
     }
     // The JVM refuses an initial heap above the user's limit.
     if (node.role() == NodeRole.WORKER && overrides.stream().anyMatch(LIMITS_HEAP)) {
+      options.add(FIXED_HEAP_OPTION + false);
       options.add("-Xms16m");
     }
     options.addAll(overrides);
@@ -209,7 +211,7 @@ public final class JvmOptions {
         ? List.of(
             "-XX:+UseG1GC",
             PREFAULT_OPTION,
-            "-Dfenceline.prefaultsIdleHeap=" + isHeapFixed,
+            FIXED_HEAP_OPTION + isHeapFixed,
             "-Xms" + (isHeapFixed ? heapMegabytes : mayBeSpare ? 16 : heapMegabytes / 3) + "m",
             // Marking starts so early that garbage leaves this part of a fixed heap unused.
             "-XX:G1ReservePercent=" + (isHeapFixed ? 25 : 10),
