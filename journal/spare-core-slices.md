@@ -29,6 +29,13 @@ The plan estimates a slice's set-up at about half of its measured time, so a fur
 
 Its gain in a cluster needs idle cores, and was not measured on the 4 vCPUs of these trials.
 
+## Cores of threads that wait for a commit
+
+At twice the desk's rate, no large run ended within 70 s although a quarter of the host was idle, and the disk was busy for 88% of the time. A task commits every 32 MB, and its thread kept its permit of the `CorePool` while it waited for the stores.
+It also held the lock of its output, so each other slice blocked at its next part, with its own permit. Risk runs go before large ones, so their sleeping threads could hold all permits.
+
+A thread now gives up its core before either wait. This was found by reading, and its effect on that trial was not measured. With 2,000 streams large runs starved too, which this does not explain.
+
 ## Changes to the evaluator
 
 | change | without | with |

@@ -112,6 +112,7 @@ public final class TaskEvaluator implements AutoCloseable {
    */
   public void evaluateWindows() {
     service.countSlices(slices.size());
+    task.getOutput().setWaitListener(jobs::releaseCore);
     try (var _ = jobs) {
       if (evaluator != null) {
         WindowRange windows = slices.getFirst();
@@ -133,6 +134,8 @@ public final class TaskEvaluator implements AutoCloseable {
       if (task.getPlan().hasStates()) {
         task.getOutput().rewindTo(task.getStates().getCheckpoint(task.getPlan()).window() + 1);
       }
+    } finally {
+      task.getOutput().setWaitListener(() -> {});
     }
   }
 

@@ -129,6 +129,12 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
     }
   }
 
+  /** Gives up the calling thread's core until its next {@link #yieldCore}. */
+  public void releaseCore() {
+    Helper helper = helpers.get(Thread.currentThread());
+    (helper == null ? ownPermit : helper.permit).close();
+  }
+
   /** Gives up the owner's core until its next {@link #yieldCore}. */
   @Override
   public void close() {

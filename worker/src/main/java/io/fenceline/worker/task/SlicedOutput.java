@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Passes the windows that several threads evaluate to a {@link TaskOutput}, in order. A thread that
@@ -19,6 +21,9 @@ public final class SlicedOutput {
 
   private final TaskOutput output;
   private final Thread taskThread = Thread.currentThread();
+
+  /** The task's thread holds it through a commit, which waits for the stores' disks. */
+  private final Lock outputLock = new ReentrantLock();
 
   /** By their first window, the appends that wait for earlier windows. */
   private final Map<Long, Runnable> pendingAppends = new ConcurrentHashMap<>();
@@ -73,17 +78,30 @@ public final class SlicedOutput {
     return new Slice();
   }
 
-  private synchronized boolean tryAppendWindow(WindowResult result) {
-    boolean isNext = output.getNextWindow() == result.window();
-    if (isNext) {
-      output.appendWindow(result);
+  private boolean tryAppendWindow(WindowResult result) {
+    outputLock.lock();
+    try {
+      boolean isNext = output.getNextWindow() == result.window();
+      if (isNext) {
+        output.appendWindow(result);
+      }
+      return isNext;
+    } finally {
+      outputLock.unlock();
     }
-    return isNext;
   }
 
-  private synchronized void appendReadyWindows() {
-    for (Runnable append; (append = pendingAppends.remove(output.getNextWindow())) != null; ) {
-      append.run();
+  private void appendReadyWindows() {
+    if (!outputLock.tryLock()) {
+      output.reportWait();
+      outputLock.lock();
+    }
+    try {
+      for (Runnable append; (append = pendingAppends.remove(output.getNextWindow())) != null; ) {
+        append.run();
+      }
+    } finally {
+      outputLock.unlock();
     }
   }
 }

@@ -38,6 +38,7 @@ public final class TaskOutput {
   private ResultBlobWriter writer = new ResultBlobWriter();
   private @Nullable InputState liveInputs;
   private Runnable inputVerifier = () -> {};
+  private volatile Runnable waitListener = () -> {};
   private long nextWindow;
 
   /** The windows before this one only bring the states up to date. */
@@ -97,6 +98,16 @@ public final class TaskOutput {
   public void setInputVerifier(Runnable verifier) {
     runWrite(inputVerifier);
     inputVerifier = verifier;
+  }
+
+  /** Runs {@code listener} on each thread that is about to wait for a commit. */
+  public void setWaitListener(Runnable listener) {
+    waitListener = listener;
+  }
+
+  /** Any thread may call it. */
+  void reportWait() {
+    waitListener.run();
   }
 
   public void appendWindow(WindowResult result) {
@@ -195,6 +206,7 @@ public final class TaskOutput {
 
   private void commitIfDue(boolean mustCommit) {
     if (mustCommit || (isCommitDue() && Thread.currentThread().equals(taskThread))) {
+      reportWait();
       attempt.commitParts();
       lastCommitNanos = System.nanoTime();
       uncommittedByteCount = 0;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.Futures;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +54,21 @@ class CoreJobsTest {
     }
 
     assertThat(allStarted.getPhase()).isOne();
+  }
+
+  @Test
+  void anotherRunGetsTheCoreThatAWaitingThreadHasReleased() {
+    List<CompletableFuture<?>> grants = new ArrayList<>();
+    try (CoreJobs jobs = openJobs(CorePool.Use.MEDIUM, Futures::await);
+        CorePool.Permit other = cores.openPermit(() -> CorePool.Use.LONG, grants::add)) {
+      jobs.yieldCore();
+      other.acquireCore();
+      assertThat(grants.getFirst()).isNotDone();
+
+      jobs.releaseCore();
+
+      assertThat(grants.getFirst()).isCompleted();
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class RecordingAttempt implements TaskAttempt {
   final List<Long> stagedWindows = new ArrayList<>();
   List<Long> committedWindows = List.of();
   RuntimeException commitFailure;
+  Runnable onCommit = () -> {};
   public Throwable reportedFailure;
   private final WindowRange windows;
 
@@ -88,6 +89,7 @@ public final class RecordingAttempt implements TaskAttempt {
     if (commitFailure != null) {
       throw commitFailure;
     }
+    onCommit.run();
     calls.add("commit");
     committedWindows = List.copyOf(stagedWindows);
   }

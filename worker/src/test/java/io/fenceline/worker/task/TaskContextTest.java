@@ -24,6 +24,7 @@ import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.memory.MemoryPool;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TaskContextTest {
   private static final int KEY_COUNT = 1 << 15;
@@ -52,14 +54,16 @@ class TaskContextTest {
                       ContentHash.ZERO, Schema.of(new Schema.Column("size", ColumnType.INT64)))));
 
   private final RecordingAttempt attempt = new RecordingAttempt(FLOW, 1, 1_000, false);
+  private final TaskFlow flow =
+      new TaskFlow(
+          attempt,
+          new PlanCache(TreeScorers.WITHOUT_STORE),
+          new CalendarClient(null),
+          TimeSource.SYSTEM);
   private final TaskContext task =
       new TaskContext(
           attempt,
-          new TaskFlow(
-              attempt,
-              new PlanCache(TreeScorers.WITHOUT_STORE),
-              new CalendarClient(null),
-              TimeSource.SYSTEM),
+          flow,
           new MemoryPool(new HeapAccount(2)).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test
@@ -118,6 +122,37 @@ class TaskContextTest {
 
     assertThat(attempt.stagedWindows).hasSize(199);
     assertThat(attempt.committedWindows).isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void reportsTheWaitOfEachThreadThatACommitBlocks() {
+    // With a timeout, the test has another thread than the one that created the task.
+    var taskOutput =
+        new TaskOutput(
+            attempt, flow, new CheckpointWriter(attempt, flow::getPlan, task.getStates()));
+    var output = new SlicedOutput(taskOutput);
+    var helper = new Thread(() -> appendSlice(output, 900, 902, KEYS));
+    Queue<Thread> waitingThreads = new ConcurrentLinkedQueue<>();
+    var helperWait = new CompletableFuture<Boolean>();
+    taskOutput.setWaitListener(() -> {
+      waitingThreads.add(Thread.currentThread());
+      if (Thread.currentThread().equals(helper)) {
+        helperWait.complete(true);
+      }
+    });
+    List<Thread> threadsDuringCommit = new ArrayList<>();
+    attempt.onCommit =
+        () -> {
+          attempt.onCommit = () -> {};
+          helper.start();
+          helperWait.join();
+          threadsDuringCommit.addAll(waitingThreads);
+        };
+
+    appendSlice(output, 1, 200, KEYS);
+
+    assertThat(threadsDuringCommit).containsExactly(Thread.currentThread(), helper);
   }
 
   @Test
