@@ -115,8 +115,10 @@ final class RunPlanner {
                 owner, request.flow(), combinations.get(index), datasets, state::checkReader);
     BiFunction<ContentHash, Integer, RunId> runIds =
         (flowId, index) -> cluster.gate().createRunId(flowId, owner, idempotencyKey + "/" + index);
-    // This step seldom waits for another node, and its permits limit the inflow of the later ones.
-    BoundFlow firstFlow = queue.callWithPermit(owner, () -> compiler.apply(0));
+    // The permits of this step limit the inflow of the later ones. A live run takes none, because
+    // its compilation waits for the catalog, and its first window depends on when it is planned.
+    BoundFlow firstFlow =
+        sealed == null ? compiler.apply(0) : queue.callWithPermit(owner, () -> compiler.apply(0));
     RunId firstRunId = runIds.apply(firstFlow.plan().getFlowId(), 0);
     ContentHash sweepId = grid.isEmpty() ? null : createSweepId(firstRunId, request.flow());
     // An attempt starts this run first. The gate recognizes a later one that has overtaken it.
