@@ -223,3 +223,10 @@ The median machine's steal was 10%, and that of the interactive clients' machine
 5. A run over the whole history and the staged bytes were last measured on 75 nodes.
 
 [Performance](../docs/performance.md#scale) has the commands. `sample_host.py` ran on each machine, and `summarize_hosts.py` gave the tables of machines.
+
+## Trial 6
+
+### Question
+
+No trial has had a store that loses its unsynced writes under the desk's load on 1,000 nodes, and the fixes of 0.7.0 have not run at that size. One machine cannot show what the shorter [submission path](submission-path.md) gains over real links, nor
+whether 5 coordinators on their own hosts now finish 180,000 whole runs a minute beside 3,000 leases. The smallest cluster that holds 3 billion records in three copies and 1,000 processes is that of trial 5.
