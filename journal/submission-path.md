@@ -67,3 +67,43 @@ Polls of 250 ms were 3.5% of the gateways' CPU time in the mix. A poll returns a
 doubles to 8 s while the run publishes nothing. Longer waits would delay the failover from a paused gateway, which takes 3 s plus the wait.
 
 4,080 waiting requests, all within their users' quotas, had made a gateway refuse feeds and its liveness check. Each class of request now has its own slots.
+
+## Round trips
+
+On 1,000 nodes a submission took 126 to 176 ms, and a minute run's about 1 s. A probe in `ClientConnection` delayed every request between nodes by 10 ms, and logged it.
+A read then takes 2 to 3 round trips: one to the leader, and one or two for its shared confirmation. Before the gate's command, an analyst's submission made these reads in series.
+
+| read | how often | now |
+|---|---|---|
+| the users, and then their token epochs | after 2 s without one | refreshed in the background for a minute after a request |
+| seals, snapshot and access rules, as three requests | always | one `ReadSubmissionState` |
+| the calendar's changes | after 1 s without one | refreshed as the users are |
+| the run of the idempotency key | always | overlaps the checks of the inputs |
+| up to three manifests and a small segment, for the notes on late records | for most ranges | lists of up to 1,024 segments, and segments of up to 512 KiB, are cached |
+| the fence | always | part of the first read. Only a stream that is 1.5 s old reads it again, since no younger request can have been overtaken |
+| the reservation | always | one round trip: only its removal asks the quorum, which confirms the whole term |
+
+No maximum age changed. **The limit** is 3 round trips: one confirmed read, and the way to the shard. The common case now has about 7, and 2 to 3 of those are the lookup of a repeat.
+
+The desk's interactive and minute classes ran over 300 instruments, on 4 cores of a busy machine, with 2 gateways and that delay. The old version ran once and the new one twice, not alternately.
+The changes were timed only together; each removed read is worth 20 to 30 ms here.
+
+| `submission`, ms | before | after |
+|---|---|---|
+| interactive, mean | 225 | 94, 109 |
+| interactive, middle half | 243 | 93, 102 |
+| minute, mean | 160 | 86, 92 |
+
+The response also lost a read: a name's versions are fetched while the run is submitted, and a gateway caches those that it writes. A name's lock now covers only the command of a new definition.
+The first run of a known version is looked up once in 3 s, which is the least time that a forced recovery observes a group.
+
+**Minute runs** loaded every segment of their range, up to 1 GB on each gateway, for the note on late bars. The scan now reads only the keys and times of a segment that has an index. It starts with segments that
+do not overlap, and skips another if all its bars already have a record on time. Its notes are the same. The saving at full size was not measured.
+
+| option that was not built | why |
+|---|---|
+| Reads under a leader's lease, without the confirmation | They would depend on clocks |
+| The shard recognizes a repeat, instead of the lookup | It saves about 2 round trips, but every error of the planning and admission would need the lookup after all |
+| A warm-up of the planner | The desk's profile has 7.6 ms of CPU time for each submission, in code that has run a few hundred times. A gateway that runs for days would gain nothing |
+
+The rise from 20-23 ms in 0.6.0 to 26-28 ms was not explained. A trial on an idle machine had 19 ms before these changes.
