@@ -78,7 +78,10 @@ These trials alternated on 4 shared vCPUs. They are of a synthetic load with a h
 
 With live data that grew to 78% of the heap, the growing heap paused for 2,012 and 1,388 ms in all, and at most for 97. The fixed one paused for 485 and 527 ms, at most for 39, and had no evacuation failure.
 
-The cost is memory under a light but lasting load. The desk's workers were near their limit before. Smaller heaps still grow, because their hosts may need the memory.
+The cost is memory. A reserve of 35 or 40% saved none. Smaller heaps still grow, because their hosts may need the memory.
+
+**In the whole desk, no gain in the interactive runs' pauses is established.** [One comparable pair](spare-core-slices.md#the-whole-desk) had 21 ms before and 28 after in the slowest 5%, while the slowest live window fell from 0.82 to 0.46 s.
+The workers took 47, 49 and 46 GB with their host cache, against 41 before and a target of 48.
 
 ## What is left
 

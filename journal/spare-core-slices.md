@@ -27,7 +27,7 @@ A shorter slice has fewer keys in its universe and a smaller state, which pays f
 
 The plan estimates a slice's set-up at about half of its measured time, so a further slice must compute for three times that estimate. With 1.5, a one-year run would have had slices of 25 windows.
 
-Its gain in a cluster needs idle cores, and was not measured on the 4 vCPUs of these trials.
+Its gain needs idle cores, so it could not be measured by itself on the 4 vCPUs of these trials. [The whole desk](#the-whole-desk) gained far less than this table suggests.
 
 ## Cores of threads that wait for a commit
 
@@ -48,6 +48,8 @@ A thread now gives up its core before either wait. This was found by reading, an
 
 Only the first is in the product. In a cluster's workers, it took reading from 16% of the slices' samples to 10%.
 
+On other data and flows it took an interactive run from 122 to 113 and a sweep's member, run alone, from 583 to 508. Risk runs, which have no mask, took 1,119 and 1,145. Four example flows over 3,000 instruments passed `results verify`.
+
 [Earlier trials](task-overheads.md#what-failed) had found reading bound by memory. It is also bound by instructions, because the vCPUs share cores. Microseconds for a mapped row of 7,000 float64, as the median of nine passes over 450 MB:
 
 | selected keys | gather | **compress in place** | the same in four streams | copy 8 KB, then compress | touch each page, then gather |
@@ -60,3 +62,26 @@ Only the first is in the product. In a cluster's workers, it took reading from 1
 
 **Wrong guess:** that the mergers are bound by the bounds checks of their parts' rows. Without any check of the Vector API they gained 0 to 25%, and on rows aligned to 64 bytes nothing. A fixed pass over four bars of a pair took 10 ns a vector instead of 23,
 but must assume that no value is null, and a third of the vectors had one. The mergers run at about 1.5 vector instructions a cycle on a shared core, so only fewer operations would help, and equal bits fix those.
+
+## The whole desk
+
+f3488d56 and 02e5d17d alternated on 32 vCPUs with the seeds 851 to 853. The old commit's first two trials had steal, so only seed 853 compares. The new commit has the fixed heap, the vectors, further slices at 1.5 times their estimated set-up,
+and changes to the scheduler. It lacks the release of cores at commits.
+
+| | f3488d56, seed 853 | 02e5d17d, seed 853 | 851 | 852 |
+|---|---|---|---|---|
+| interactive p50; p99, s | 0.182; 0.58 | 0.169; 0.68 | p99 1.50 | p99 0.69 |
+| middle half, ms: evaluation; pause | 63; 9 | 60; 10 | | |
+| slowest 5%, ms: evaluation; cores; pause; fsync | 139; 41; 21; 214 | 124; 72; 28; 240, and memory 30 | fsync 804 | evaluation 207, cores 141, inputs 92 |
+| lag p99; slowest window; recovery, s | 0.33; 0.82; 10 | 0.165; 0.46; 4.4 | 0.37; 0.61; 12.4 | 0.30; 0.41; 12.4 |
+| large runs, s | 21 | 11 | | |
+| workers: cores; GB with their host cache | 11.7; 41 | 11.8; 47 | 49 GB | 46 GB |
+
+**The interactive p99 did not improve.** Evaluation fell by only 5 to 11%, and the waits for cores and memory rose. Further slices may cause both: the host's 32 vCPUs share cores, and each slice reserves a state. That was not traced.
+A trial with `MAX_SLICE_FACTOR` at 1 would decide whether they should stay.
+
+## What is left
+
+- A run that makes a column shared waits for its blocks, each of which one thread computes: 81 and 159 ms of inputs in two of a trial's eight slowest runs, of which the second was traced to that. Computing them off that run's path was not built.
+- A task's set-up on one thread takes about 8 ms, half of it the compilation, whose profile is flat.
+- `adjustment_factor` keeps two dense rings for a few splits, and `diff` of a restated reduction revises bars that nothing reads. I estimate 3% and 2% of an interactive run.
