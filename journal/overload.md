@@ -192,8 +192,38 @@ It is one pair, and the machine was slower for the trial without a bound. Both e
 | A lower thread priority | Not built. A request's thread cannot raise its priority again |
 | Refuse heavy users as soon as the scheduler has a backlog | Not built. The manual promises that excess work waits, up to `max_queue_seconds` |
 
-## What is left
+## The campaign on 4 cores of its own
 
-- Since the scalar kernels, only the seed 9201 has run on 4 cores of its own, and none with a bucket. A warm-up that outlives its attempt would remove the remaining failure.
-- Repeat the seed 1 of the overload benchmark. Demoting the queued runs when a backlog begins should shorten its first step.
-- Planning should wait in the users' queue too, or run at a lower priority than short tasks.
+Each seed ran once for 240 s, without a bucket. No other work was pinned to the 4 vCPUs, but the machine's load average was up to 320. A trial of 9202 at e7443157 was stopped in its first seconds, to free the cores. No trial had a wrong or lost value.
+
+| seed | build | outcome |
+|---|---|---|
+| 9201 | e7443157 | passed, with 2 warnings |
+| 9202 | 1a2421bd | **`CLIENTS_FINISH`** |
+| 9203 | e5c39248 | passed, with 2 warnings |
+| 9204 | e5c39248 | **`CLIENTS_FINISH`** |
+
+Both failures are the **recomputation** of the run with 40,000 bars, and not that run itself. On an idle cluster with the campaign's JVM options and similar data, the run costs its workers 0.9 CPU-seconds, and its recomputation 6, or 12 the first time.
+A recomputation uses no stages, so that it checks them. Its row graph visits every bar once for each bucket of keys.
+
+The kernel's scheduler statistics of the seed 9203 show what it gets. Gateways took 23% of the CPU time, coordinators 22% and stores 16%. All threads of tasks, scans and columns took 7%, or a quarter of a core, and ran for 4 to 7% of the time in which they were runnable.
+Its 6 to 12 CPU-seconds thus need at least 24 to 48 s, if it gets all of that. Meanwhile a fault strikes some worker every 6 s. In the seed 9202, the host's cached blocks were also damaged at least three times during the run, which loses the finished buckets too.
+
+A sixth of the buckets' time was a binary search for each bar's block. `BlockSeries` now tries the previous block first. That gain was not measured, and the seed 9204 failed with it.
+
+## What stands in the way
+
+| miss | cause | measurement |
+|---|---|---|
+| 90% of the goodput: the accepted excess | An accepted run costs the gateway, the coordinators and its client before it waits, and then a poll every 8 s. On one host those share the workers' cores | Those three took 1.2 of the 4 cores beside the closed loop, and 2.1 to 2.7 at 38 submissions a second. With 1,500 to 2,000 runs waiting and no new ones, they took 1.3 to 1.5 in one trial, and over 2.2 on a slower machine |
+| 90% of the goodput: the restarted worker | It takes an equal share of the cores to start, host partitions and follow streams, even without tasks. Of its first 21 CPU-seconds, over a third were compilers, and a twentieth tasks | At 20 submissions a second: 8.0 runs a second with one worker, 4.1 and 3.9 in the 30 s after the restart, and at most 9.0 afterwards. The warm worker fell from 1.4 cores to 0.8 and 1.0 |
+| Light users' p99 at most doubled | Every step of a light run shares a saturated host, and no priority acts between processes | In that trial the slowest took 0.25 s after the peak, 0.8 s with one worker, and 2.1 to 2.4 s in the other steps. Their mean had 175 ms of waiting for a core, and 40 of evaluation. At 38 a second, two light runs took 22 s after the restart: one lost an attempt, and one waited for cores. Neither was traced |
+| The campaign | See above | A quarter of a core for all batch work |
+
+| option | why it was not built |
+|---|---|
+| Keep a restarted worker a spare during a backlog | It would give about the 8.0 of 9.0 above. But with two workers, streams would have no standby and no second host for as long as the overload lasts |
+| Polls of 30 s for a queued run | It would remove three quarters of the polls of a long queue. The clients promise progress, and a move from a paused gateway, within 8 and 11 s |
+| Combine the gateway's requests for wait reasons | Not tried. It would save one of a poll's two remote calls |
+| Skip a lookback's empty bars in the row graph, or use fewer buckets for few keys | Not tried. It is the likeliest way to make the campaign pass. Fewer buckets would lose more work at each fault |
+| Notice damaged blocks before a bucket ends | Not tried. In the seed 9202 one failed 29 s after the damage |

@@ -26,4 +26,6 @@ The later trials had no other violation. The earlier trial of 9201 also reported
 
 **In release 0.6.0** one of the four seeds still failed on shared cores: see [overload](../overload.md#the-campaign-with-scalar-kernels).
 
+**In 0.7.0** two of the four seeds failed, each for the recomputation of that run, which costs seven times the run itself: see [overload](../overload.md#the-campaign-on-4-cores-of-its-own).
+
 **Test:** `taskset -c 0-3 bin/benchmark FaultCampaign --clusters 1 --seconds 240 --seed 9204 --object-store`. It takes 8 minutes, and is not in CI.
