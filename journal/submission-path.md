@@ -106,4 +106,8 @@ do not overlap, and skips another if all its bars already have a record on time.
 | The shard recognizes a repeat, instead of the lookup | It saves about 2 round trips, but every error of the planning and admission would need the lookup after all |
 | A warm-up of the planner | The desk's profile has 7.6 ms of CPU time for each submission, in code that has run a few hundred times. A gateway that runs for days would gain nothing |
 
-The rise from 20-23 ms in 0.6.0 to 26-28 ms was not explained. A trial on an idle machine had 19 ms before these changes.
+**On one machine they gain little.** The whole desk ran on 32 vCPUs at f3488d56 and at 02e5d17d, which also has other areas' changes. Only the seed 853 compares, because the older build's other two trials had steal.
+The middle half's `submission` went from 28 to 26 ms, the interactive p50 from 0.182 to 0.169 s, and the p99 from 0.58 to 0.68 s. With the seeds 851 and 852, the newer build had a p99 of 1.50 and 0.69 s.
+Round trips are short there. What takes the rest, beside the planner's CPU time, was not measured.
+
+The rise from 20-23 ms in 0.6.0 to 26-28 ms was not explained. Another trial, on a faster host, had 19 ms before these changes.
