@@ -131,7 +131,9 @@ public final class GatewayNode implements AutoCloseable {
             flowRegistry,
             binder.getStoredFlows(),
             flowId -> pins.admitWindows(flowId, WindowRange.ALL, null)));
-    routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard, inputTimes));
+    routeGroups.add(
+        new FlowRoutes(
+            cluster.catalog(), new FlowClient(context), binder, flowRegistry, guard, inputTimes));
     var previews = new Previews(cluster, binder.getStoredFlows());
     routeGroups.add(
         new RunRoutes(

@@ -2,6 +2,7 @@ package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -19,6 +20,7 @@ import java.util.Objects;
 /** Checks flows, and lists their names and versions. */
 public final class FlowRoutes implements RouteGroup {
   private final CatalogClient catalog;
+  private final FlowClient flows;
   private final FlowBinder binder;
   private final FlowRegistry registry;
   private final DatasetGuard guard;
@@ -26,6 +28,7 @@ public final class FlowRoutes implements RouteGroup {
 
   public FlowRoutes(
       CatalogClient catalog,
+      FlowClient flows,
       FlowBinder binder,
       FlowRegistry registry,
       DatasetGuard guard,
@@ -33,6 +36,7 @@ public final class FlowRoutes implements RouteGroup {
     this.inputTimes = inputTimes;
     this.guard = guard;
     this.catalog = catalog;
+    this.flows = flows;
     this.binder = binder;
     this.registry = registry;
   }
@@ -54,7 +58,7 @@ public final class FlowRoutes implements RouteGroup {
             request.params(),
             new CurrentDatasets(catalog),
             guard.createReadCheck(user));
-    new InputChecker(flow, inputTimes).checkLookAhead();
+    new InputChecker(flow, inputTimes, flows).checkLookAhead(/* isRecompute= */ false);
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     long keyCount = flow.keyCount();

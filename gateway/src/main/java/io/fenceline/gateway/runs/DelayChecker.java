@@ -60,25 +60,22 @@ final class DelayChecker {
   }
 
   /**
-   * As {@link #checkDefaultDelay()}, for the records of {@code windows}. Also refuses a stated
+   * As {@link #describeMissingDelay()}, for the records of {@code windows}. Also describes a stated
    * delay that most imported records miss. A stream has no such check, so neither has a run over
    * its live dataset.
    */
-  void checkRangeDelay(WindowRange windows) {
-    throwIfPresent(
-        describeMissingDelay(dataset -> sampleWindows(dataset, windows), false, _ -> false));
-    for (Input input : reads.listCurrentBarInputs()) {
-      if (schedule.getDelay() > 0
-          && reads.isRequiredAtCurrentBar(input)
-          && !flow.getDataset(input).isLive()) {
-        throwIfPresent(
-            sampleLateRecords(input, windows)
-                .describeShortDelay(input.name())
-                .map(problem ->
-                    problem
-                        + ". Raise the delay, list the timely keys in the input statement, or read the earlier records with latest(...) or ffill(...)"));
-      }
+  Optional<String> describeRangeDelay(WindowRange windows) {
+    if (schedule.getDelay() == 0) {
+      return describeMissingDelay(dataset -> sampleWindows(dataset, windows), false, _ -> false);
     }
+    return reads.listCurrentBarInputs().stream()
+        .filter(input -> reads.isRequiredAtCurrentBar(input) && !flow.getDataset(input).isLive())
+        .flatMap(
+            input -> sampleLateRecords(input, windows).describeShortDelay(input.name()).stream())
+        .findFirst()
+        .map(problem ->
+            problem
+                + ". Raise the delay, list the timely keys in the input statement, or read the earlier records with latest(...) or ffill(...)");
   }
 
   /**

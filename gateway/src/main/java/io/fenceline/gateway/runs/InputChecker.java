@@ -2,6 +2,7 @@ package io.fenceline.gateway.runs;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -19,14 +20,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves one run's windows. It refuses defaults that would publish nothing or the wrong range,
- * and collects notes on what the run leaves out. Not thread-safe.
+ * and collects notes on what the run leaves out. Records that arrive later do not stop a definition
+ * that has published windows from being recomputed and continued. Not thread-safe.
  */
 public final class InputChecker {
+  /** With fewer daily windows, a sample could cover only days without records. */
+  private static final int MIN_COMPARED_WINDOW_COUNT = 7;
+
   private final BoundFlow flow;
   private final InputTimes inputTimes;
   private final Schedule schedule;
@@ -34,10 +40,11 @@ public final class InputChecker {
   private final InputReads reads;
   private final DelayChecker delays;
   private final RangeChecker ranges;
+  private final PublishedWindows published;
   private final Set<String> notes = new LinkedHashSet<>();
   private @Nullable Long startTime;
 
-  public InputChecker(BoundFlow flow, InputTimes inputTimes) {
+  public InputChecker(BoundFlow flow, InputTimes inputTimes, FlowClient flows) {
     this.flow = flow;
     this.inputTimes = inputTimes;
     schedule = flow.plan().getSchedule();
@@ -45,6 +52,7 @@ public final class InputChecker {
     reads = new InputReads(flow);
     delays = new DelayChecker(flow, reads, inputTimes);
     ranges = new RangeChecker(flow, reads, inputTimes);
+    published = new PublishedWindows(flows, flow.plan().getFlowId());
   }
 
   List<String> getNotes() {
@@ -57,8 +65,10 @@ public final class InputChecker {
   }
 
   /** Refuses a lag that can look ahead, until the flow says which value it means. */
-  public void checkLookAhead() {
-    runCheck(() -> LookAheadChecker.checkLateInputs(flow, inputTimes));
+  public void checkLookAhead(boolean isRecompute) {
+    runWaivableCheck(
+        () -> LookAheadChecker.checkLateInputs(flow, inputTimes),
+        () -> isRecompute ? hasPublished() : hasPublishedFromFeed());
     flow.restatedLags().checkBacktestLag();
     flow.restatedLags().describeNotedLag().ifPresent(notes::add);
   }
@@ -71,7 +81,7 @@ public final class InputChecker {
   }
 
   void checkAdjustments(SplitDirections directions) {
-    runCheck(() -> notes.addAll(directions.checkAdjustments(flow)));
+    runWaivableCheck(() -> notes.addAll(directions.checkAdjustments(flow)), this::hasPublished);
   }
 
   /**
@@ -102,7 +112,7 @@ public final class InputChecker {
             requireNonNullElse(requestedFrom, WindowResolver.findLiveStart(schedule, now)));
     WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
     startTime = Arguments.toNanos(from, now);
-    runCheck(() -> delays.checkStreamDelay(isPaced));
+    runWaivableCheck(() -> delays.checkStreamDelay(isPaced), this::hasPublished);
     ModelRangeChecker.checkWindows(flow, windows);
     noteHindsight(windows);
     return windows;
@@ -133,7 +143,7 @@ public final class InputChecker {
       checkSealedWindows(sealed, from, null);
     } else {
       schedule.requireCovered("from", Times.toNanos(from));
-      runCheck(delays::checkDefaultDelay);
+      runWaivableCheck(delays::checkDefaultDelay, this::hasPublished);
     }
     Arguments.checkArgument(
         from != null || !reads.listRangeDatasets().isEmpty(),
@@ -165,7 +175,7 @@ public final class InputChecker {
     checkGenerations(sealed, to).ifPresent(notes::add);
     WindowRange windows =
         WindowResolver.resolveSealedWindows(schedule, inputs, reads.listRangeDatasets(), from, to);
-    runCheck(delays::checkDefaultDelay);
+    runWaivableCheck(delays::checkDefaultDelay, this::hasPublished);
     if (to == null) {
       for (BoundFlow upstream : flow.upstreams()) {
         var checker = new RangeChecker(upstream, new InputReads(upstream), inputTimes);
@@ -181,13 +191,49 @@ public final class InputChecker {
     }
     WindowResolver.checkWindowCount(windows.getWindowCount());
     if (!windows.isEmpty()) {
-      runCheck(() -> delays.checkRangeDelay(windows));
+      runCheck(() -> checkRangeDelay(windows));
       runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
       ModelRangeChecker.checkWindows(flow, windows);
       noteHindsight(windows);
     }
     notes.addAll(sealed.describeUnsealedRows(flow.sources(), to == null));
     return windows;
+  }
+
+  /**
+   * Of a definition with published windows, it refuses only a range of new windows that would lose
+   * imported records which the last published ones had.
+   */
+  private void checkRangeDelay(WindowRange windows) {
+    Optional<String> problem = delays.describeRangeDelay(windows);
+    if (problem.isEmpty()) {
+      return;
+    }
+    WindowRange lastRange =
+        published
+            .findLastRange()
+            .orElseThrow(() -> new FencelineException(ErrorCode.INVALID_ARGUMENT, problem.get()));
+    long comparedCount = Math.max(MIN_COMPARED_WINDOW_COUNT, windows.getWindowCount());
+    WindowRange compared =
+        lastRange.intersect(WindowRange.startingAt(lastRange.end() - comparedCount));
+    if (!published.containsAny(windows)
+        && !hasPublishedFromFeed()
+        && delays.describeRangeDelay(compared).isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s. To continue the flow as it is, include a published window in the run's range, such as the one that ends at %s"
+              .formatted(problem.get(), Times.format(schedule.getWindowEnd(lastRange.end() - 1))));
+    }
+    notes.add(problem.get());
+  }
+
+  private boolean hasPublished() {
+    return published.containsAny(WindowRange.ALL);
+  }
+
+  /** A feed can lag at any time, and a running stream publishes regardless. */
+  private boolean hasPublishedFromFeed() {
+    return flow.sources().stream().anyMatch(DatasetInfo::isLive) && hasPublished();
   }
 
   private void noteHindsight(WindowRange windows) {
@@ -232,6 +278,21 @@ public final class InputChecker {
   static String describeSuperseded(DatasetInfo source) {
     return "An input flow reads a generation of dataset '%s' that a backfill, revert or restore has superseded, and that ends at %s. Run the upstream flows again and read their new versions, or end the run with --to"
         .formatted(source.name(), Times.format(source.frontier()));
+  }
+
+  /** Turns a refusal into a note if {@code isWaived}, which is evaluated only after a refusal. */
+  private void runWaivableCheck(Runnable check, BooleanSupplier isWaived) {
+    try {
+      runCheck(check);
+    } catch (FencelineException e) {
+      boolean isRefusal =
+          e.getErrorCode() == ErrorCode.INVALID_ARGUMENT
+              || e.getErrorCode() == ErrorCode.COMPILE_ERROR;
+      if (!isRefusal || !isWaived.getAsBoolean()) {
+        throw e;
+      }
+      notes.add(e.getMessage());
+    }
   }
 
   /** A segment that no store can serve must not stop a run that may not need it. */

@@ -182,7 +182,7 @@ final class RunPlanner {
                     new SweepGroup.Member(
                         flow,
                         selectSweptParameters(flow, grid),
-                        new InputChecker(flow, inputTimes)
+                        new InputChecker(flow, inputTimes, flows)
                             .resolveSealedWindows(
                                 Objects.requireNonNull(sealed), request.from(), request.to())))
                 .toList(),
@@ -312,8 +312,8 @@ final class RunPlanner {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
-    var checker = new InputChecker(flow, inputTimes);
-    checker.checkLookAhead();
+    var checker = new InputChecker(flow, inputTimes, flows);
+    checker.checkLookAhead(request.recompute());
     checker.noteNullExpressions(sealed != null && !request.onSeal());
     checker.checkAdjustments(splitDirections);
     if (sealed == null) {

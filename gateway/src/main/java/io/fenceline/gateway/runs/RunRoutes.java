@@ -263,6 +263,7 @@ public final class RunRoutes implements RouteGroup {
     List<String> notes =
         Stream.concat(
                 Stream.ofNullable(metadata.notes()).flatMap(List::stream), currentNotes.stream())
+            .distinct()
             .toList();
     boolean isHidden = (failure != null || !notes.isEmpty()) && !canRead.test(run);
     WindowRange previewWindows = Previews.findPreviewWindows(run);

@@ -85,16 +85,18 @@ class DelayCheckerTest {
     var lastDays = new WindowRange(1_991, 2_000);
     DelayChecker mostlyLate = createDailyChecker(19, "delay 5m", new AtomicInteger());
 
-    assertThatThrownBy(() -> mostlyLate.checkRangeDelay(lastDays))
-        .hasMessageContainingAll("About 95% of the records", "delay 1h", "latest(");
-    assertThatCode(
-            () -> {
-              mostlyLate.checkRangeDelay(new WindowRange(1, 2_000));
-              createDailyChecker(19, "delay 1h", new AtomicInteger()).checkRangeDelay(lastDays);
-              createDailyChecker(19, "delay 0s", new AtomicInteger()).checkRangeDelay(lastDays);
-              createDailyChecker(5, "delay 5m", new AtomicInteger()).checkRangeDelay(lastDays);
-            })
-        .doesNotThrowAnyException();
+    assertThat(mostlyLate.describeRangeDelay(lastDays).orElseThrow())
+        .contains("About 95% of the records", "delay 1h", "latest(");
+    assertThat(
+            List.of(
+                mostlyLate.describeRangeDelay(new WindowRange(1, 2_000)),
+                createDailyChecker(19, "delay 1h", new AtomicInteger())
+                    .describeRangeDelay(lastDays),
+                createDailyChecker(19, "delay 0s", new AtomicInteger())
+                    .describeRangeDelay(lastDays),
+                createDailyChecker(5, "delay 5m", new AtomicInteger())
+                    .describeRangeDelay(lastDays)))
+        .allSatisfy(problem -> assertThat(problem).isEmpty());
   }
 
   @Test
