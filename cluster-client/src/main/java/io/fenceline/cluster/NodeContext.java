@@ -181,6 +181,11 @@ public final class NodeContext implements AutoCloseable {
       }
       Futures.sleep(FIRST_REPLY_POLL_INTERVAL);
     }
+    return isKnownToBeAtLeast(minFeatureLevel);
+  }
+
+  /** Never waits, and is false before the first heartbeat's reply. For optional requests only. */
+  public boolean isKnownToBeAtLeast(int minFeatureLevel) {
     return featureLevel >= minFeatureLevel;
   }
 

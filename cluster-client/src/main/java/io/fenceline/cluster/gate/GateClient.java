@@ -40,6 +40,7 @@ import io.fenceline.protocol.gate.SchedulerRequest.GetClusterLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -101,6 +102,17 @@ public final class GateClient {
   /** Lists all running runs, or those of {@code owner}, newest first. */
   public List<RunStatus> listRunningRuns(@Nullable String owner) {
     return streamRuns(owner, RunState.RUNNING).toList();
+  }
+
+  /** Sends {@link GateQuery.ListOwnerRuns} to every shard. */
+  public List<GateQuery.OwnerRun> listOwnerRuns(String owner, Set<RunId> knownRunIds) {
+    return callAllShards(groupId ->
+            new GateQuery.ListOwnerRuns(
+                groupId,
+                owner,
+                knownRunIds.stream().filter(runId -> runId.getGroupId().equals(groupId)).toList()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Streams the runs, newest first. Null is any owner or state. */

@@ -49,6 +49,8 @@ final class CatalogKeys {
   static final Key CLOSED_FEEDS = Key.of(103);
   static final Key MANIFEST_ROOTS = Key.of(110);
   static final Key MANIFEST_PAGES = Key.of(111);
+  static final Key NEWEST_SEALS = Key.of(120);
+  static final Key NEWEST_SEALS_COMPLETE = Key.of(121);
 
   private CatalogKeys() {}
 

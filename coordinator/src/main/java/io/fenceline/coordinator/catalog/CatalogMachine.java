@@ -142,6 +142,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   public Object applyCommand(CatalogEntry entry, LogTime time) {
     datasets.setTime(time.wallNanos());
     holdUpgrade.applyIfDue(time);
+    snapshots.storeSealIndexIfDue(time);
     leases.expireLeases(time, (_, _) -> {});
     return switch (entry) {
       case CatalogEntry.Command(CatalogCommand command) -> applyRequest(command, time);

@@ -24,7 +24,6 @@ import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,7 +39,7 @@ final class ProducerTable {
       LogPolicy.CURRENT.catalog().producerTimeoutNanos();
   private static final int MAX_REPORTED_PRODUCER_COUNT = 16;
 
-  private record Activity(String producerId, long time) {}
+  record Activity(String producerId, long time) {}
 
   private final RecordStore records;
   private final DatasetTable datasets;
@@ -50,6 +49,7 @@ final class ProducerTable {
   private final RecentBatchTable recentBatches;
   private final RepeatRuleTable repeatRules;
   private final AssignedIdTable assignedIds;
+  private final OpenProducerTable openProducers;
 
   ProducerTable(
       RecordStore records,
@@ -59,6 +59,7 @@ final class ProducerTable {
       RepeatRuleTable repeatRules) {
     this.records = records;
     assignedIds = new AssignedIdTable(records);
+    openProducers = new OpenProducerTable(records);
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
@@ -98,19 +99,16 @@ final class ProducerTable {
   }
 
   List<String> listSilentProducerIds(String datasetName) {
-    return listOpenProducers(datasetName).stream()
-        .filter(activity ->
-            getSilence(activity) >= SILENCE_NANOS
-                && getSilence(activity) < MAX_REPORTED_SILENCE_NANOS)
-        .sorted(Comparator.comparingLong(this::getSilence))
-        .limit(MAX_REPORTED_PRODUCER_COUNT)
-        .map(Activity::producerId)
-        .toList();
+    long now = datasets.getTime();
+    return openProducers.listInactiveProducerIds(
+        datasetName,
+        now - MAX_REPORTED_SILENCE_NANOS,
+        now - SILENCE_NANOS,
+        MAX_REPORTED_PRODUCER_COUNT);
   }
 
   List<String> listLeasedProducerIds(String datasetName) {
-    return listOpenProducers(datasetName).stream()
-        .map(Activity::producerId)
+    return openProducers.listProducerIds(datasetName).stream()
         .filter(producerId ->
             leases.findLease(getProducer(datasetName, producerId).lease().resource()).isPresent())
         .toList();
@@ -150,7 +148,8 @@ final class ProducerTable {
     if (!isSameSession || !leases.isCurrent(lease, time)) {
       leases.endLease(lease.fenceToken());
       lease = leases.grantLease(lease.resource(), lease.holder(), time);
-      closeAbandonedProducers(dataset.name(), time);
+      openProducers.removeInactiveProducers(
+          dataset.name(), datasets.getTime() - time.policy().catalog().producerTimeoutNanos());
     }
     repeatRules.rememberRule(dataset, request.repeatRule(), time);
     repeatRules.setProducerRule(dataset, request.producerId(), request.repeatRule());
@@ -212,8 +211,7 @@ final class ProducerTable {
     ProducerInfo producer = getProducer(request.datasetName(), request.producerId());
     if (producer.lease().fenceToken() == request.fenceToken()) {
       leases.endLease(request.fenceToken());
-      records.delete(
-          CatalogKeys.OPEN_PRODUCERS.add(request.datasetName()).add(request.producerId()));
+      openProducers.removeProducer(request.datasetName(), request.producerId());
     }
     return Ack.INSTANCE;
   }
@@ -302,25 +300,7 @@ final class ProducerTable {
     leases.renewLeases(
         new RenewLeases(GroupId.CATALOG, lease.holder(), List.of(lease.fenceToken())), time);
     records.put(CatalogKeys.PRODUCERS.add(datasetName).add(producer.producerId()), producer);
-    records.put(
-        CatalogKeys.OPEN_PRODUCERS.add(datasetName).add(producer.producerId()),
-        new Activity(producer.producerId(), time.wallNanos()));
-  }
-
-  private void closeAbandonedProducers(String datasetName, LogTime time) {
-    for (Activity activity : listOpenProducers(datasetName)) {
-      if (getSilence(activity) >= time.policy().catalog().producerTimeoutNanos()) {
-        records.delete(CatalogKeys.OPEN_PRODUCERS.add(datasetName).add(activity.producerId()));
-      }
-    }
-  }
-
-  private List<Activity> listOpenProducers(String datasetName) {
-    return records.listPrefix(CatalogKeys.OPEN_PRODUCERS.add(datasetName), Activity.class);
-  }
-
-  private long getSilence(Activity activity) {
-    return datasets.getTime() - activity.time();
+    openProducers.putActivity(datasetName, new Activity(producer.producerId(), time.wallNanos()));
   }
 
   Optional<ProducerInfo> findProducer(String datasetName, String producerId) {

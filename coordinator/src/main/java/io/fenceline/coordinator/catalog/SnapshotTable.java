@@ -36,7 +36,7 @@ final class SnapshotTable {
 
   private final RecordStore records;
   private final DatasetTable datasets;
-  private NewestSeals newestSeals;
+  private final NewestSeals newestSeals;
 
   SnapshotTable(RecordStore records, DatasetTable datasets) {
     this.records = records;
@@ -127,7 +127,11 @@ final class SnapshotTable {
             new Snapshot(snapshotId, snapshot.sealTime(), infos));
       }
     }
-    newestSeals = new NewestSeals(records);
+    newestSeals.addAllSnapshots();
+  }
+
+  void storeSealIndexIfDue(LogTime time) {
+    newestSeals.storeIfDue(time);
   }
 
   Ack markSparse(String datasetName) {

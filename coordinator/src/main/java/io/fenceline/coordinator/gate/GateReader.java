@@ -32,6 +32,7 @@ final class GateReader {
       case ListRuns list ->
           state.runs.listRuns(
               list.owner(), list.state(), list.beforeTime(), clampLimit(list.limit()));
+      case GateQuery.ListOwnerRuns list -> state.runs.listOwnerRuns(list);
       case GateQuery.ListFailedStreams list -> state.runs.listFailedStreams(list.afterTime());
       case ListPublications list ->
           listPublications(state, list.flowId(), list.windows(), list.limit());

@@ -3,6 +3,8 @@ package io.fenceline.coordinator.gate;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.gate.GateQuery.ListOwnerRuns;
+import io.fenceline.protocol.gate.GateQuery.OwnerRun;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
@@ -12,12 +14,15 @@ import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +137,22 @@ final class RunTable {
         .sorted(Comparator.comparingLong(RunStatus::submitTime).reversed())
         .limit(maxCount)
         .toList();
+  }
+
+  List<OwnerRun> listOwnerRuns(ListOwnerRuns request) {
+    Set<RunId> knownRunIds = new HashSet<>(request.knownRunIds());
+    List<OwnerRun> listedRuns = new ArrayList<>();
+    long byteCount = 0;
+    for (Run run : getOwnerRuns(request.owner()).runs.values()) {
+      RunStatus status = null;
+      if (byteCount < ListOwnerRuns.MAX_METADATA_BYTE_COUNT
+          && !knownRunIds.contains(run.spec.runId())) {
+        status = run.toStatus();
+        byteCount += status.metadata().length;
+      }
+      listedRuns.add(new OwnerRun(run.spec.runId(), run.windows, status));
+    }
+    return listedRuns;
   }
 
   private Stream<Run> streamEndedRuns(

@@ -5,16 +5,19 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.runs.ActiveRunReader.ActiveRun;
 import io.fenceline.protocol.catalog.ReservationRequest.AddReservation;
 import io.fenceline.protocol.catalog.ReservationRequest.ListReservations;
 import io.fenceline.protocol.catalog.ReservationRequest.RemoveReservation;
 import io.fenceline.protocol.catalog.ReservationRequest.Reservations;
+import io.fenceline.protocol.cluster.FeatureLevel;
+import io.fenceline.protocol.gate.GateQuery.OwnerRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
-import io.fenceline.protocol.gate.RunStatus;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +46,7 @@ final class RunQuotas {
   /**
    * What counts toward a user's quotas. It is complete for as long as {@code version} is current.
    */
-  record Usage(long version, List<Reservation> reservations, List<RunStatus> runningRuns) {
+  record Usage(long version, List<Reservation> reservations, List<ActiveRun> runningRuns) {
     List<Reservation> listReservations(Reservation added) {
       return Stream.concat(reservations.stream(), Stream.of(added)).toList();
     }
@@ -56,20 +59,40 @@ final class RunQuotas {
   /** Keeps a gateway's requests for one user from repeating each other's reads. */
   private final Map<String, Object> locksByUser = new ConcurrentHashMap<>();
 
+  private final Map<String, SharedRead<Usage>> usageReadsByUser = new ConcurrentHashMap<>();
+
   RunQuotas(ClusterClients cluster, OutputAdmission admission) {
     this.admission = admission;
     this.cluster = cluster;
     flows = new FlowClient(cluster.node());
   }
 
+  /** A user's concurrent requests share one read, so their number does not multiply its cost. */
   Usage readUsage(String user) {
+    return Futures.await(usageReadsByUser.computeIfAbsent(user, this::createUsageRead).startRead());
+  }
+
+  private SharedRead<Usage> createUsageRead(String user) {
+    var runs = new ActiveRunReader(knownRunIds -> listOwnerRuns(user, knownRunIds));
+    return new SharedRead<>(() -> fetchUsage(user, runs));
+  }
+
+  private List<OwnerRun> listOwnerRuns(String user, Set<RunId> knownRunIds) {
+    return cluster.node().isKnownToBeAtLeast(FeatureLevel.RELEASE_0_7)
+        ? cluster.gate().listOwnerRuns(user, knownRunIds)
+        : cluster.gate().listRunningRuns(user).stream()
+            .map(run -> new OwnerRun(run.runId(), run.windows(), run))
+            .toList();
+  }
+
+  private Usage fetchUsage(String user, ActiveRunReader runs) {
     Reservations reserved = cluster.catalog().call(new ListReservations(user));
     return new Usage(
         reserved.version(),
         reserved.values().stream()
             .map(value -> VersionedRecords.decode(value, Reservation.class))
             .toList(),
-        cluster.gate().listRunningRuns(user));
+        runs.readRuns());
   }
 
   /**
@@ -166,7 +189,7 @@ final class RunQuotas {
     }
   }
 
-  /** Looks for orphans only after a refusal, because that decodes the metadata of every run. */
+  /** Looks for orphans only after a refusal, because that can ask for the state of each reader. */
   private void checkWithoutOrphans(Usage usage, Consumer<Usage> check) {
     try {
       check.accept(usage);
@@ -175,8 +198,8 @@ final class RunQuotas {
         throw e;
       }
       Set<RunId> runIds =
-          usage.runningRuns().stream().map(RunStatus::runId).collect(Collectors.toSet());
-      List<RunStatus> runs =
+          usage.runningRuns().stream().map(ActiveRun::runId).collect(Collectors.toSet());
+      List<ActiveRun> runs =
           usage.runningRuns().stream().filter(run -> !isOrphan(run, runIds)).toList();
       if (runs.size() == usage.runningRuns().size()) {
         throw e;
@@ -186,14 +209,12 @@ final class RunQuotas {
   }
 
   /** Returns whether {@link RunSupervisor} will cancel {@code run}, whose reader has ended. */
-  private boolean isOrphan(RunStatus run, Set<RunId> listedRunIds) {
-    RunLinks.Origin origin = RunLinks.of(run).origin();
+  private boolean isOrphan(ActiveRun run, Set<RunId> listedRunIds) {
+    RunId readerRunId = run.readerRunId();
     // The shards are not listed at one instant, so a listing can lack a running reader.
-    return origin != null
-        && run.mode() != RunMode.LIVE
-        && !ResultRestorer.isRestoration(run)
-        && !listedRunIds.contains(origin.runId())
-        && !flows.isRunning(origin.runId());
+    return readerRunId != null
+        && !listedRunIds.contains(readerRunId)
+        && !flows.isRunning(readerRunId);
   }
 
   private void checkUsage(
@@ -218,13 +239,13 @@ final class RunQuotas {
   }
 
   private static List<RunOutput> collectOutputs(
-      List<Reservation> reservations, List<RunStatus> runningRuns) {
+      List<Reservation> reservations, List<ActiveRun> runningRuns) {
     return RunOutput.mergeOverlaps(
         Stream.concat(
             reservations.stream().flatMap(reservation -> reservation.outputs().stream()),
             runningRuns.stream()
-                .filter(run -> Previews.findPreviewWindows(run) == null)
-                .map(RunOutput::of)
+                .filter(run -> !run.isPreview())
+                .map(ActiveRun::output)
                 .filter(RunOutput::isBounded)));
   }
 
@@ -235,9 +256,7 @@ final class RunQuotas {
     for (Reservation reservation : usage.listReservations(added)) {
       (reservation.isLive() ? streamIds : runIds).addAll(reservation.runIds());
     }
-    usage
-        .runningRuns()
-        .forEach(run -> (run.mode() == RunMode.LIVE ? streamIds : runIds).add(run.runId().text()));
+    usage.runningRuns().forEach(run -> (run.isLive() ? streamIds : runIds).add(run.runId().text()));
     checkQuota(user, "max_active_runs", quota.maxActiveRuns(), runIds.size() + streamIds.size());
     checkQuota(user, "max_live_streams", getMaxLiveStreams(quota, added), streamIds.size());
   }

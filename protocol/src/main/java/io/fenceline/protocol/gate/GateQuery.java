@@ -32,6 +32,18 @@ public sealed interface GateQuery {
       GroupId groupId, @Nullable String owner, @Nullable RunState state, long beforeTime, int limit)
       implements GateQuery, GroupRequest<List<RunStatus>> {}
 
+  /**
+   * Lists all of an owner's running runs. Only those outside {@code knownRunIds} have a status, and
+   * only until the reply has {@link #MAX_METADATA_BYTE_COUNT}. Needs feature level RELEASE_0_7.
+   */
+  record ListOwnerRuns(GroupId groupId, String owner, List<RunId> knownRunIds)
+      implements GateQuery, GroupRequest<List<OwnerRun>> {
+    public static final int MAX_METADATA_BYTE_COUNT = 1 << 20;
+  }
+
+  /** An element of the reply to {@link ListOwnerRuns}. */
+  record OwnerRun(RunId runId, WindowRange windows, @Nullable RunStatus status) {}
+
   /** Lists up to 10,000 streams that failed after {@code afterTime}, newest failure first. */
   record ListFailedStreams(GroupId groupId, long afterTime)
       implements GateQuery, GroupRequest<List<RunStatus>> {}

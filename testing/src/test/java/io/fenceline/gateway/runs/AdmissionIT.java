@@ -17,12 +17,14 @@ import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.GateQuery.OwnerRun;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -163,6 +165,37 @@ class AdmissionIT {
         .hasMessageContaining("max_active_runs=1");
 
     assertThat(listRunIds("carol")).hasSize(1).doesNotContain(runId);
+  }
+
+  @Test
+  void quotaFetchesTheMetadataOfEachRunOnceInBoundedReplies() {
+    var client = new FencelineClient(addUser("oscar", "--max-active-runs=100"));
+    String outputs =
+        IntStream.range(0, 500)
+            .mapToObj(
+                index -> "output %s%d = k * last(prices.price)\n".formatted("x".repeat(56), index))
+            .collect(Collectors.joining());
+    for (int index = 0; index < 50; index++) {
+      client.submitRun(RunRequest.builder("input prices\nbar 1d\nparam k = 1\n" + outputs).build());
+    }
+    List<Long> statusCounts = new ArrayList<>();
+    var reader =
+        new ActiveRunReader(knownRunIds -> {
+          List<OwnerRun> runs = clients.gate().listOwnerRuns("oscar", knownRunIds);
+          statusCounts.add(runs.stream().filter(run -> run.status() != null).count());
+          return runs;
+        });
+
+    assertThat(reader.readRuns()).hasSize(50);
+    assertThat(statusCounts).hasSizeGreaterThan(1);
+    clients.gate().cancelRun(listRunIds("oscar").getFirst());
+    submitRun(client);
+
+    assertThat(reader.readRuns())
+        .extracting(ActiveRunReader.ActiveRun::runId)
+        .containsExactlyInAnyOrderElementsOf(listRunIds("oscar"));
+    assertThat(statusCounts.stream().mapToLong(Long::longValue).sum()).isEqualTo(51);
+    listRunIds("oscar").forEach(clients.gate()::cancelRun);
   }
 
   @Test
