@@ -88,6 +88,17 @@ final class ChunkedResultBlob implements ResultBlob {
   }
 
   @Override
+  public int getDecodedRowCount(long window) {
+    int rowCount = getEntry(window).rowCount();
+    return selectedCodes == null ? rowCount : Math.min(rowCount, selectedCodes.length);
+  }
+
+  @Override
+  public int estimateKeyByteCount(long window) {
+    return index.keyTable.getMeanTextByteCount();
+  }
+
+  @Override
   public ResultKeys readKeys(long window) {
     ResultIndex.Window indexed = index.getWindow(window);
     CachedKeys cached = lastKeys;

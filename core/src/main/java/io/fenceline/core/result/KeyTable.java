@@ -122,6 +122,10 @@ public final class KeyTable {
     return keyCount;
   }
 
+  int getMeanTextByteCount() {
+    return offsets[keyCount] / Math.max(1, keyCount);
+  }
+
   public String getKey(int code) {
     String key = keys[Objects.checkIndex(code, keyCount)];
     if (key == null) {

@@ -21,6 +21,14 @@ public sealed interface ResultBlob permits ChunkedResultBlob, Version1ResultBlob
 
   Entry getEntry(long window);
 
+  /** Returns the most rows that {@link #readWindow} decodes. */
+  default int getDecodedRowCount(long window) {
+    return getEntry(window).rowCount();
+  }
+
+  /** Estimates the mean length of a window's key texts, without decoding them. */
+  int estimateKeyByteCount(long window);
+
   /** Returns all keys of a window, for which no chunk has to be fetched. */
   ResultKeys readKeys(long window);
 

@@ -48,6 +48,19 @@ final class Version1ResultBlob implements ResultBlob {
   }
 
   @Override
+  public int estimateKeyByteCount(long window) {
+    ByteBuffer fields = wrapEntry(window);
+    int rowCount = ResultIndex.readEntry(fields).rowCount();
+    ByteBuffer ranges = wrapBytes(fields.getInt());
+    int byteCount = 0;
+    for (int rangeCount = fields.getInt(); rangeCount > 0; rangeCount--) {
+      ranges.getInt(); // The range's offset.
+      byteCount += ranges.getInt();
+    }
+    return byteCount / Math.max(1, rowCount);
+  }
+
+  @Override
   public ResultKeys readKeys(long window) {
     return readWindow(window, columnNames.subList(0, 1)).keys();
   }

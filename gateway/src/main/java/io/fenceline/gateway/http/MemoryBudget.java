@@ -186,7 +186,7 @@ public final class MemoryBudget {
         "Downloads and uploads in progress hold the gateway's memory; repeat the request, or run fewer at once");
   }
 
-  private long getLimit(Priority priority) {
+  long getLimit(Priority priority) {
     return capacity / 100 * priority.maxUsedPercent;
   }
 

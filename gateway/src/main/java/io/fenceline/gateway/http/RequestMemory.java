@@ -44,6 +44,33 @@ public final class RequestMemory implements AutoCloseable {
     }
   }
 
+  /** As {@link #reserveAtLeast}, but returns false instead of waiting. */
+  public boolean tryReserveAtLeast(long byteCount) {
+    if (byteCount > reusableByteCount) {
+      if (!budget.tryAcquireBytes(byteCount - reusableByteCount, Priority.REQUEST)) {
+        return false;
+      }
+      otherByteCount += byteCount - reusableByteCount;
+      reusableByteCount = byteCount;
+    }
+    return true;
+  }
+
+  /** As {@link #reserveAtLeast}, but waits until {@code freeByteCount} more would fit as well. */
+  public void reserveWithHeadroom(long byteCount, long freeByteCount) {
+    if (byteCount > reusableByteCount) {
+      reserveAtLeast(byteCount + freeByteCount);
+      budget.releaseBytes(freeByteCount);
+      otherByteCount -= freeByteCount;
+      reusableByteCount = byteCount;
+    }
+  }
+
+  /** Returns the size above which the reusable buffer never fits. */
+  public long getMaxReusableByteCount() {
+    return budget.getLimit(Priority.REQUEST);
+  }
+
   /**
    * Reads up to {@code maxByteCount} bytes, reserving each block as it arrives, so that a slow
    * client holds only what it has sent. It does not wait, because all waiters would hold memory.

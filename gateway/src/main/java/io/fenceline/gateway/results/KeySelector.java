@@ -3,6 +3,7 @@ package io.fenceline.gateway.results;
 import io.fenceline.core.record.KeyOrder;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -12,8 +13,11 @@ import java.util.List;
  */
 final class KeySelector {
   private final List<String> requestedKeys;
-  private ResultKeys windowKeys = ResultKeys.of(List.of());
-  private ResultKeys selectedKeys = windowKeys;
+  private ResultKeys selectedKeys = ResultKeys.of(List.of());
+
+  /** Weak, because the key table belongs to a blob, whose reservation ends with its windows. */
+  private WeakReference<ResultKeys> searchedKeys = new WeakReference<>(selectedKeys);
+
   private int[] selectedRows = {};
 
   /** Selects all keys if {@code requestedKeys} is empty. */
@@ -30,8 +34,9 @@ final class KeySelector {
     if (requestedKeys.isEmpty()) {
       return window;
     }
-    if (!window.keys().equals(windowKeys)) {
-      windowKeys = window.keys();
+    ResultKeys windowKeys = window.keys();
+    if (!searchedKeys.refersTo(windowKeys)) {
+      searchedKeys = new WeakReference<>(windowKeys);
       selectedRows =
           requestedKeys.stream()
               .mapToInt(key -> findRow(window, key))

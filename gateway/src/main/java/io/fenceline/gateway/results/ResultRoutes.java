@@ -37,14 +37,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves published windows. Blobs are reached only through the gate's publications. */
 public final class ResultRoutes implements RouteGroup {
-  /** A value of a download is decoded, copied into a batch, and encoded. */
-  private static final int BYTES_PER_CELL = 3 * Double.BYTES;
-
   private static final int MIN_PACKED_KEY_COUNT = 100;
 
   private final ClusterClients cluster;
@@ -217,6 +215,8 @@ public final class ResultRoutes implements RouteGroup {
     memory.reserveBytes(
         TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
     RowSelection selection = RowSelection.ofKeys(request.key());
+    UnaryOperator<WindowReader.WindowConsumer> withReservation =
+        writer -> new DownloadConsumer(memory, request.key().size(), outputNames.size(), writer);
     if (request.format() == TableFormat.ARROW
         && hasWideWindows(source, request.key())
         && call.selectContentCoding(PackedWindowWriter.CONTENT_CODING)) {
@@ -229,8 +229,6 @@ public final class ResultRoutes implements RouteGroup {
             new WindowReader.WindowConsumer() {
               @Override
               public void acceptWindow(ResultBlob blob, long window) throws IOException {
-                long rowCount = blob.getEntry(window).rowCount();
-                memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
                 writer.addWindow(blob, window);
               }
 
@@ -241,9 +239,9 @@ public final class ResultRoutes implements RouteGroup {
             };
         scan.readWindows(
             selection,
-            request.key().isEmpty()
+            withReservation.apply(request.key().isEmpty()
                 ? wholeWindows
-                : selectCells(request.key(), outputNames, memory, writer::addWindow));
+                : selectCells(request.key(), outputNames, writer::addWindow)));
         writer.finishTable();
       }
     } else if (request.format() == TableFormat.ARROW) {
@@ -251,7 +249,7 @@ public final class ResultRoutes implements RouteGroup {
           new ArrowWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
         scan.readWindows(
-            selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
+            selection, withReservation.apply(selectCells(request.key(), outputNames, writer::addWindow)));
         writer.finishTable();
       }
     } else {
@@ -259,7 +257,7 @@ public final class ResultRoutes implements RouteGroup {
           TableWriter.openResponse(call, request.format(), ResultTable.listColumns(outputNames))) {
         var table = new ResultTable(writer);
         scan.readWindows(
-            selection, selectCells(request.key(), outputNames, memory, table::addWindow));
+            selection, withReservation.apply(selectCells(request.key(), outputNames, table::addWindow)));
         table.flushWindows();
         writer.finishTable();
       }
@@ -280,13 +278,9 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private static WindowReader.WindowConsumer selectCells(
-      List<String> keys, List<String> columns, RequestMemory memory, WindowSink sink) {
+      List<String> keys, List<String> columns, WindowSink sink) {
     var selector = new KeySelector(keys);
-    return (blob, window) -> {
-      WindowResult rows = selector.selectRows(blob.readWindow(window, columns));
-      memory.reserveAtLeast((long) BYTES_PER_CELL * rows.getRowCount() * rows.columns().length);
-      sink.addWindow(rows);
-    };
+    return (blob, window) -> sink.addWindow(selector.selectRows(blob.readWindow(window, columns)));
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {

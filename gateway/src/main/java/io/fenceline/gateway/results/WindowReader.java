@@ -5,6 +5,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultBlob;
+import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
@@ -42,6 +43,9 @@ final class WindowReader {
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
   private static final int MAX_LIVE_BYTE_COUNT = 4 << 20;
 
+  /** Opening a blob copies the keys in its index, and adds an offset and a reference for each. */
+  private static final long INDEX_EXPANSION = 2;
+
   private final ResultStorage storage;
   private final ResultFetcher fetcher;
   private final MemoryBudget memory;
@@ -51,13 +55,24 @@ final class WindowReader {
   interface WindowConsumer {
     void acceptWindow(ResultBlob blob, long window) throws IOException;
 
+    /** Returns whether it has, or got without waiting, the memory to accept {@code windows}. */
+    default boolean tryReserveMemory(ResultBlob blob, WindowRange windows) {
+      return true;
+    }
+
+    /**
+     * Waits for the memory that {@link #tryReserveMemory} did not get, and until {@code
+     * blobByteCount} more is free. The reader holds no blob meanwhile.
+     */
+    default void awaitMemory(long blobByteCount) {}
+
     /** Ends every reference to the blobs so far, whose share of the budget is then released. */
     default void releaseBlobs() throws IOException {}
   }
 
   /** One large blob or several small ones. {@code blobs} is empty if any is missing. */
   private record Fetch(List<Publication> publications, Future<List<ResultBlob>> blobs) {
-    int getByteCount() {
+    long getByteCount() {
       return countBytes(publications);
     }
   }
@@ -157,7 +172,7 @@ final class WindowReader {
     }
 
     void addFetch(List<Publication> batch) throws IOException {
-      reserveMemory(countBytes(batch));
+      reserveMemory(batch);
       // The consumer waits for the first fetch anyway, and a live window has no other.
       Executor executor =
           fetches.isEmpty() && ResultFetcher.isShared(batch)
@@ -178,12 +193,13 @@ final class WindowReader {
     }
 
     /** Waits for memory only while it holds none, so readers cannot deadlock. */
-    private void reserveMemory(int byteCount) throws IOException {
+    private void reserveMemory(List<Publication> batch) throws IOException {
+      long byteCount = countBytes(batch);
       int maxCount =
           selection.equals(RowSelection.ALL_ROWS) ? MAX_PREFETCH_COUNT : MAX_PARTIAL_PREFETCH_COUNT;
       while (!fetches.isEmpty()) {
         if (fetches.size() < maxCount
-            && fetches.stream().mapToInt(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
+            && fetches.stream().mapToLong(Fetch::getByteCount).sum() < MAX_PREFETCH_BYTES
             && memory.tryAcquireBytes(byteCount, MemoryBudget.Priority.DOWNLOAD)) {
           return;
         }
@@ -191,17 +207,48 @@ final class WindowReader {
       }
       memory.acquireBytes(
           byteCount,
-          byteCount > ResultFetcher.MAX_SHARED_BLOB_BYTES
+          batch.stream().mapToLong(each -> each.blob().byteCount()).sum() > ResultFetcher.MAX_SHARED_BLOB_BYTES
               ? MemoryBudget.Priority.REQUEST
               : MemoryBudget.Priority.LIVE);
     }
 
+    /** Consumes nothing if the consumer first has to wait for memory. */
     private void consumeFirstFetch() throws IOException {
-      Fetch fetch = fetches.getFirst();
-      Iterator<ResultBlob> blobs;
-      try (var _ = Trace.enterPhase(Phase.INPUTS)) {
-        blobs = Futures.await(fetch.blobs()).iterator();
+      if (tryReserveConsumerMemory(fetches.getFirst())) {
+        consumeFetch(fetches.getFirst());
+        memory.releaseBytes(fetches.removeFirst().getByteCount());
+        return;
       }
+      // If they kept their blobs, the waiting readers could fill the budget and block each other.
+      List<List<Publication>> batches = fetches.stream().map(Fetch::publications).toList();
+      while (!fetches.isEmpty()) {
+        awaitBlobs(fetches.getFirst());
+        memory.releaseBytes(fetches.removeFirst().getByteCount());
+      }
+      consumer.awaitMemory(countBytes(batches.getFirst()));
+      for (List<Publication> batch : batches) {
+        addFetch(batch);
+      }
+    }
+
+    private static List<ResultBlob> awaitBlobs(Fetch fetch) {
+      try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+        return Futures.await(fetch.blobs());
+      }
+    }
+
+    private boolean tryReserveConsumerMemory(Fetch fetch) {
+      List<ResultBlob> blobs = awaitBlobs(fetch);
+      for (int index = 0; index < blobs.size(); index++) {
+        if (!consumer.tryReserveMemory(blobs.get(index), fetch.publications().get(index).windows())) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private void consumeFetch(Fetch fetch) throws IOException {
+      Iterator<ResultBlob> blobs = Futures.await(fetch.blobs()).iterator();
       for (Publication publication : fetch.publications()) {
         if (blobs.hasNext()) {
           consumeWindows(blobs.next(), publication.windows());
@@ -210,7 +257,6 @@ final class WindowReader {
         }
       }
       consumer.releaseBlobs();
-      memory.releaseBytes(fetches.removeFirst().getByteCount());
     }
 
     /**
@@ -246,7 +292,14 @@ final class WindowReader {
         : publication.blob().byteCount();
   }
 
-  private static int countBytes(List<Publication> publications) {
-    return publications.stream().mapToInt(publication -> publication.blob().byteCount()).sum();
+  /** Returns the heap that the opened blobs take. */
+  private static long countBytes(List<Publication> publications) {
+    long byteCount = 0;
+    for (Publication publication : publications) {
+      ResultIndex.Reference index = publication.index();
+      byteCount += publication.blob().byteCount();
+      byteCount += index == null ? 0 : INDEX_EXPANSION * index.byteCount();
+    }
+    return byteCount;
   }
 }

@@ -43,7 +43,8 @@ final class WindowSender {
     caller.recheckAccessIfDue();
     ResultBlob.Entry entry = blob.getEntry(window);
     int rowCount = keys.isEmpty() ? entry.rowCount() : Math.min(entry.rowCount(), keys.size());
-    long byteCount = rowCount * events.getBytesPerRow();
+    long discardedRowCount = Math.max(0, blob.getDecodedRowCount(window) - rowCount);
+    long byteCount = rowCount * events.getBytesPerRow() + discardedRowCount * columns.size() * Double.BYTES;
     MemoryBudget memory = reader.selectMemory(byteCount);
     var reserved = new AtomicLong(byteCount > MAX_UNRESERVED_BYTE_COUNT ? byteCount : 0);
     if (reserved.get() > 0) {

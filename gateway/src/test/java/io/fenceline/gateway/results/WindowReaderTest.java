@@ -22,6 +22,7 @@ import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -179,6 +180,42 @@ class WindowReaderTest {
         });
 
     assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
+  }
+
+  @Test
+  void holdsNoBlobWhileTheConsumerWaitsForMemory() throws IOException {
+    var budget = MemoryBudget.createForHeap();
+    var refusedWindows = new HashSet<>(List.of(0L, 70L, 71L, 960L));
+    var usedByteCounts = new ArrayList<Long>();
+    var values = new ArrayList<Long>();
+    var consumer =
+        new WindowReader.WindowConsumer() {
+          @Override
+          public boolean tryReserveMemory(ResultBlob blob, WindowRange windows) {
+            return !refusedWindows.remove(windows.start());
+          }
+
+          @Override
+          public void awaitMemory(long blobByteCount) {
+            usedByteCounts.add(budget.getUsedByteCount());
+          }
+
+          @Override
+          public void acceptWindow(ResultBlob blob, long window) {
+            values.add((long) blob.readWindow(window).columns()[0][0]);
+          }
+        };
+
+    new WindowReader(storage, budget)
+        .readWindows(
+            ContentHash.ZERO,
+            storage.streamPublications(ContentHash.ZERO, WindowRange.ALL),
+            RowSelection.ALL_ROWS,
+            consumer);
+
+    assertThat(usedByteCounts).containsExactly(0L, 0L, 0L, 0L);
+    assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
+    assertThat(budget.getUsedByteCount()).isZero();
   }
 
   @Test

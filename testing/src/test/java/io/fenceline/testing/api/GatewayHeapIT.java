@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests within the limits, whose data would not fit a small gateway all at once. */
 @Timeout(300)
@@ -136,6 +138,40 @@ class GatewayHeapIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"200000, 1, arrow", "200000, 1, csv", "8000, 200, arrow"})
+  void survivesStalledDownloadsOfLargeWindows(int keyCount, int outputCount, String format)
+      throws IOException {
+    importPrices(keyCount, 1);
+    String text =
+        "input prices\nbar 1d\nfor n in %s\noutput x_{n} = if(last(prices.price) < 9, n, null)\nend"
+            .formatted(IntStream.range(0, outputCount).boxed().toList());
+    String runId = cluster.getClient().runFlow(RunRequest.builder(text).build()).runId();
+    List<String> tokens =
+        IntStream.range(0, 20)
+            .mapToObj(index -> ApiCluster.addUser(cluster, "user" + index, "analyst"))
+            .map(file -> ClientConfig.read(file).token())
+            .toList();
+    List<Socket> sockets = new ArrayList<>();
+    List<String> statusLines = new ArrayList<>();
+
+    try {
+      for (String token : tokens) {
+        sockets.add(openResults(runId + "?format=" + format, token));
+      }
+      for (Socket socket : sockets) {
+        statusLines.add(new String(socket.getInputStream().readNBytes(12), UTF_8));
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+
+    assertThat(statusLines).contains("HTTP/1.1 200").isSubsetOf("HTTP/1.1 200", "HTTP/1.1 429");
+    assertThat(cluster.getNode("gateway-1").isRunning()).isTrue();
+  }
+
   @Test
   void listsManyWideDatasets() {
     var schema =
@@ -230,6 +266,10 @@ class GatewayHeapIT {
   }
 
   private Socket openSubscription(String runId, String query, String token) throws IOException {
+    return openResults(runId + "/subscription" + query, token);
+  }
+
+  private Socket openResults(String target, String token) throws IOException {
     ClientConfig config = ApiCluster.readConfig(cluster);
     URI gateway = URI.create(config.gateways().getFirst());
     var socket = new Socket();
@@ -238,8 +278,8 @@ class GatewayHeapIT {
     socket
         .getOutputStream()
         .write(
-            "GET /v1/results/%s/subscription%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
-                .formatted(runId, query, token)
+            "GET /v1/results/%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(target, token)
                 .getBytes(UTF_8));
     return socket;
   }
