@@ -20,18 +20,22 @@ public final class ArrowWindowWriter implements AutoCloseable {
   private final BackgroundWriter writer;
   private final BufferAllocator allocator = new RootAllocator();
   private final List<ArrowBuf> buffers = new ArrayList<>();
+  private final WritableByteChannel output;
+  private final ByteBuffer schema;
   private ArrowBatchEncoder encoder;
   private ArrowBatchEncoder sentEncoder;
+  private boolean hasWrittenSchema;
 
-  public ArrowWindowWriter(List<String> outputNames, WritableByteChannel output)
-      throws IOException {
+  public ArrowWindowWriter(List<String> outputNames, WritableByteChannel output) {
     writer = new BackgroundWriter(output);
-    output.write(ArrowMessages.encodeSchema(outputNames));
+    this.output = output;
+    schema = ArrowMessages.encodeSchema(outputNames);
     encoder = new ArrowBatchEncoder(outputNames.size(), this::allocateBuffer);
     sentEncoder = new ArrowBatchEncoder(outputNames.size(), this::allocateBuffer);
   }
 
   public void addWindow(WindowResult window) throws IOException {
+    writeSchemaOnce();
     encoder.addWindow(window);
     if (encoder.isFull()) {
       startWrite();
@@ -39,6 +43,7 @@ public final class ArrowWindowWriter implements AutoCloseable {
   }
 
   public void finishTable() throws IOException {
+    writeSchemaOnce();
     List<ByteBuffer> parts = new ArrayList<>(encoder.isEmpty() ? List.of() : encoder.takeBatch());
     parts.add(ArrowMessages.encodeEnd());
     writer.finishWrites(parts);
@@ -50,6 +55,14 @@ public final class ArrowWindowWriter implements AutoCloseable {
     writer.close();
     buffers.forEach(ArrowBuf::close);
     allocator.close();
+  }
+
+  /** A wide schema starts the response, after which a refusal can no longer set its status. */
+  private void writeSchemaOnce() throws IOException {
+    if (!hasWrittenSchema) {
+      hasWrittenSchema = true;
+      output.write(schema);
+    }
   }
 
   private ByteBuffer allocateBuffer(int capacity) {
