@@ -19,6 +19,12 @@ public enum MemoryUse {
   HTTP_BUFFERS(40),
   /** The large windows of subscriptions. */
   LARGE_WINDOWS(20),
+  /** The plans and definitions of the sweeps that a gateway is submitting. */
+  SWEEP_PLANS(15),
+  /** The Kafka clients of a gateway's sinks, with their buffers. */
+  SINK_CLIENTS(30),
+  /** The compressors of the sinks' open transactions. */
+  SINK_COMPRESSORS(10),
 
   // Caches. Each one has the limit, which shrinks while reservations need the heap.
 

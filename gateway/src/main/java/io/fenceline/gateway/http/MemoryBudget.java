@@ -97,13 +97,28 @@ public final class MemoryBudget {
 
   /** Large windows of subscriptions have their own budget, so that they block no other request. */
   public static MemoryBudget createForLargeWindows() {
-    return new MemoryBudget(
-        MemoryUse.LARGE_WINDOWS.getLimit(), MemoryUse.LARGE_WINDOWS, null, false);
+    return createFor(MemoryUse.LARGE_WINDOWS);
+  }
+
+  /** Returns a separate budget with the limit of {@code use}. */
+  public static MemoryBudget createFor(MemoryUse use) {
+    return new MemoryBudget(use.getLimit(), use, null, false);
   }
 
   /** Waits briefly for memory, and then refuses with {@code OVERLOADED}. */
   public void acquireBytes(long byteCount, Priority priority) {
     getRoot().awaitCondition(() -> tryAcquireBytes(byteCount, priority));
+  }
+
+  /** As {@link #acquireBytes} for a budget with one priority, whose refusal has {@code message}. */
+  public void acquireBytes(long byteCount, String message) {
+    try {
+      acquireBytes(byteCount, Priority.LIVE);
+    } catch (FencelineException e) {
+      throw e.getErrorCode() == ErrorCode.OVERLOADED
+          ? new FencelineException(ErrorCode.OVERLOADED, message)
+          : e;
+    }
   }
 
   /** A request larger than its priority's part runs alone. */

@@ -176,6 +176,7 @@ final class SinkTask implements AutoCloseable {
           });
       try (var topic = new SinkTopic(sink)) {
         topic.checkTopicExists();
+        topic.reserveBuffers();
         // If another session starts after this read, replacing the sessions fails.
         SinkRegistry.Sessions earlierSessions = registry.readSessions(sink);
         topic.fenceOtherWriters();

@@ -1,6 +1,7 @@
 package io.fenceline.gateway.sinks;
 
 import io.fenceline.client.results.SinkApi.KafkaSink;
+import io.fenceline.client.results.SinkApi.Layout;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -34,11 +36,18 @@ import org.jspecify.annotations.Nullable;
 final class SinkTopic implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+  /** Holds a record of Kafka's default {@code max.request.size}. */
+  private static final long BUFFER_BYTE_COUNT = 1 << 20;
+
+  /** For a properties file that sets the size of requests or batches. */
+  private static final long LARGE_BUFFER_BYTE_COUNT = 8 << 20;
+
+  private static final int MIN_BATCH_BYTE_COUNT = 1 << 10;
+  private static final int MAX_BATCH_BYTE_COUNT = 128 << 10;
+
   private static final Map<String, String> DEFAULTS =
       Map.of(
           ProducerConfig.MAX_BLOCK_MS_CONFIG, Long.toString(TIMEOUT.toMillis()),
-          ProducerConfig.BUFFER_MEMORY_CONFIG, Integer.toString(8 << 20),
-          ProducerConfig.BATCH_SIZE_CONFIG, Integer.toString(128 << 10),
           ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
           // A new transaction is refused until the previous one is complete.
           ProducerConfig.RETRY_BACKOFF_MS_CONFIG, "5");
@@ -47,6 +56,10 @@ final class SinkTopic implements AutoCloseable {
   private final TopicPartition cursorPartition;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final KafkaProducer<byte[], byte[]> producer;
+  private final SinkMemory memory = new SinkMemory();
+  private final int partitionCount;
+  private final long bufferByteCount;
+  private final long maxOpenBatchCount;
   private boolean hasTransaction;
 
   SinkTopic(KafkaSink sink) {
@@ -56,6 +69,24 @@ final class SinkTopic implements AutoCloseable {
     consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     try {
+      partitionCount = consumer.partitionsFor(sink.topic(), TIMEOUT).size();
+      int writtenCount = sink.layout() == Layout.WINDOWS ? 1 : Math.max(1, partitionCount);
+      boolean hasCustomSizes =
+          properties.containsKey(ProducerConfig.MAX_REQUEST_SIZE_CONFIG)
+              || properties.containsKey(ProducerConfig.BATCH_SIZE_CONFIG);
+      bufferByteCount =
+          resolveSize(
+              properties,
+              ProducerConfig.BUFFER_MEMORY_CONFIG,
+              hasCustomSizes ? LARGE_BUFFER_BYTE_COUNT : BUFFER_BYTE_COUNT);
+      // Each partition can fill one batch while another is in flight.
+      long batchByteCount =
+          resolveSize(
+              properties,
+              ProducerConfig.BATCH_SIZE_CONFIG,
+              Math.clamp(
+                  bufferByteCount / 2 / writtenCount, MIN_BATCH_BYTE_COUNT, MAX_BATCH_BYTE_COUNT));
+      maxOpenBatchCount = Math.clamp(bufferByteCount / Math.max(1, batchByteCount), 1, writtenCount);
       producer =
           new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     } catch (RuntimeException e) {
@@ -86,6 +117,12 @@ final class SinkTopic implements AutoCloseable {
     return properties;
   }
 
+  /** Sets the property {@code name} to {@code defaultSize} if it is absent, and returns it. */
+  private static long resolveSize(Properties properties, String name, long defaultSize) {
+    properties.putIfAbsent(name, Long.toString(defaultSize));
+    return (Long) ConfigDef.parseType(name, properties.get(name), ConfigDef.Type.LONG);
+  }
+
   /** Describes a failure by its first cause, with a remedy where there is one. */
   static FencelineException createError(KafkaSink sink, KafkaException failure) {
     Throwable cause = failure;
@@ -108,9 +145,19 @@ final class SinkTopic implements AutoCloseable {
   }
 
   void checkTopicExists() {
-    if (consumer.partitionsFor(sink.topic(), TIMEOUT).isEmpty()) {
+    if (partitionCount == 0) {
       throw new KafkaException("it does not exist");
     }
+  }
+
+  /** Must precede the first record. The reservation lasts until {@link #close}. */
+  void reserveBuffers() {
+    memory.reserveClients(bufferByteCount);
+  }
+
+  /** Must precede a window's records. The reservation lasts until their commit. */
+  void reserveTransaction() {
+    memory.reserveCompressors(maxOpenBatchCount);
   }
 
   /** Ends the open transaction of every earlier writer of the sink, and refuses its later ones. */
@@ -148,6 +195,7 @@ final class SinkTopic implements AutoCloseable {
         consumer.groupMetadata());
     producer.commitTransaction();
     hasTransaction = false;
+    memory.releaseCompressors();
   }
 
   private void beginTransaction() {
@@ -163,6 +211,7 @@ final class SinkTopic implements AutoCloseable {
     try {
       producer.close(hasTransaction ? Duration.ofSeconds(2) : Duration.ZERO);
     } finally {
+      memory.close();
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Codec;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
@@ -18,6 +20,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -110,11 +113,7 @@ class GatewayHeapIT {
     String runId = runWideFlow(400, 31);
     String smallFlow = "input prices\nbar 1d\noutput x = last(prices.price)";
     String smallRunId = cluster.getClient().runFlow(RunRequest.builder(smallFlow).build()).runId();
-    List<String> tokens =
-        IntStream.range(0, 5)
-            .mapToObj(index -> ApiCluster.addUser(cluster, "user" + index, "analyst"))
-            .map(config -> ClientConfig.read(config).token())
-            .toList();
+    List<String> tokens = addAnalysts(5);
     List<Socket> sockets = new ArrayList<>();
     try {
       for (int index = 0; index < 40; index++) {
@@ -147,11 +146,7 @@ class GatewayHeapIT {
         "input prices\nbar 1d\nfor n in %s\noutput x_{n} = if(last(prices.price) < 9, n, null)\nend"
             .formatted(IntStream.range(0, outputCount).boxed().toList());
     String runId = cluster.getClient().runFlow(RunRequest.builder(text).build()).runId();
-    List<String> tokens =
-        IntStream.range(0, 20)
-            .mapToObj(index -> ApiCluster.addUser(cluster, "user" + index, "analyst"))
-            .map(file -> ClientConfig.read(file).token())
-            .toList();
+    List<String> tokens = addAnalysts(20);
     List<Socket> sockets = new ArrayList<>();
     List<String> statusLines = new ArrayList<>();
 
@@ -170,6 +165,35 @@ class GatewayHeapIT {
 
     assertThat(statusLines).contains("HTTP/1.1 200").isSubsetOf("HTTP/1.1 200", "HTTP/1.1 429");
     assertThat(cluster.getNode("gateway-1").isRunning()).isTrue();
+  }
+
+  @Test
+  void survivesConcurrentSweeps() {
+    importPrices(2, 1);
+    String features =
+        IntStream.range(2, 62)
+            .mapToObj("cs_zscore(ts_mean(price, %1$d) / ts_std(price, %1$d))"::formatted)
+            .collect(Collectors.joining(" + "));
+    String text =
+        "input prices\nbar 1d\nparam k = 1\nlet price = last(prices.price)\noutput x = k * (%s)"
+            .formatted(features);
+    List<Double> values = IntStream.range(1, 81).asDoubleStream().boxed().toList();
+    String body =
+        Codec.toJson(
+            new RunApi.SweepRequest(RunRequest.builder(text).build(), Map.of("k", values)));
+    List<String> tokens = addAnalysts(20);
+
+    List<Integer> statusCodes =
+        tokens.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    tokens.size(),
+                    token ->
+                        ApiCluster.sendRequest(cluster, token, "POST", "/v1/sweeps", body)
+                            .statusCode()))
+            .toList();
+
+    assertThat(statusCodes).contains(200).isSubsetOf(200, 429);
   }
 
   @Test
@@ -247,6 +271,14 @@ class GatewayHeapIT {
     cluster.runCli(arguments.toArray()).requireOutput();
 
     assertThat(cluster.getClient().getDataset("prices").rowCount()).isEqualTo(1_500);
+  }
+
+  /** Returns their tokens. */
+  private List<String> addAnalysts(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> ApiCluster.addUser(cluster, "user" + index, "analyst"))
+        .map(file -> ClientConfig.read(file).token())
+        .toList();
   }
 
   private String runWideFlow() {

@@ -26,8 +26,13 @@ record SinkTopics(String address, Admin admin) implements AutoCloseable {
   }
 
   void createTopic(String topic) {
+    createTopic(topic, PARTITION_COUNT);
+  }
+
+  /** The other methods read only the first three partitions. */
+  void createTopic(String topic, int partitionCount) {
     Futures.await(
-        admin.createTopics(List.of(new NewTopic(topic, PARTITION_COUNT, (short) 1))).all());
+        admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all());
   }
 
   /** Returns the committed records, each partition's in order. */
