@@ -239,9 +239,10 @@ public final class ResultRoutes implements RouteGroup {
             };
         scan.readWindows(
             selection,
-            withReservation.apply(request.key().isEmpty()
-                ? wholeWindows
-                : selectCells(request.key(), outputNames, writer::addWindow)));
+            withReservation.apply(
+                request.key().isEmpty()
+                    ? wholeWindows
+                    : selectCells(request.key(), outputNames, writer::addWindow)));
         writer.finishTable();
       }
     } else if (request.format() == TableFormat.ARROW) {
@@ -249,7 +250,8 @@ public final class ResultRoutes implements RouteGroup {
           new ArrowWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
         scan.readWindows(
-            selection, withReservation.apply(selectCells(request.key(), outputNames, writer::addWindow)));
+            selection,
+            withReservation.apply(selectCells(request.key(), outputNames, writer::addWindow)));
         writer.finishTable();
       }
     } else {
@@ -257,7 +259,8 @@ public final class ResultRoutes implements RouteGroup {
           TableWriter.openResponse(call, request.format(), ResultTable.listColumns(outputNames))) {
         var table = new ResultTable(writer);
         scan.readWindows(
-            selection, withReservation.apply(selectCells(request.key(), outputNames, table::addWindow)));
+            selection,
+            withReservation.apply(selectCells(request.key(), outputNames, table::addWindow)));
         table.flushWindows();
         writer.finishTable();
       }

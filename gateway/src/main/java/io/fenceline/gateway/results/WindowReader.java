@@ -207,7 +207,8 @@ final class WindowReader {
       }
       memory.acquireBytes(
           byteCount,
-          batch.stream().mapToLong(each -> each.blob().byteCount()).sum() > ResultFetcher.MAX_SHARED_BLOB_BYTES
+          batch.stream().mapToLong(each -> each.blob().byteCount()).sum()
+                  > ResultFetcher.MAX_SHARED_BLOB_BYTES
               ? MemoryBudget.Priority.REQUEST
               : MemoryBudget.Priority.LIVE);
     }
@@ -240,7 +241,8 @@ final class WindowReader {
     private boolean tryReserveConsumerMemory(Fetch fetch) {
       List<ResultBlob> blobs = awaitBlobs(fetch);
       for (int index = 0; index < blobs.size(); index++) {
-        if (!consumer.tryReserveMemory(blobs.get(index), fetch.publications().get(index).windows())) {
+        if (!consumer.tryReserveMemory(
+            blobs.get(index), fetch.publications().get(index).windows())) {
           return false;
         }
       }

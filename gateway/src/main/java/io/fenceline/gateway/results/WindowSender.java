@@ -44,7 +44,8 @@ final class WindowSender {
     ResultBlob.Entry entry = blob.getEntry(window);
     int rowCount = keys.isEmpty() ? entry.rowCount() : Math.min(entry.rowCount(), keys.size());
     long discardedRowCount = Math.max(0, blob.getDecodedRowCount(window) - rowCount);
-    long byteCount = rowCount * events.getBytesPerRow() + discardedRowCount * columns.size() * Double.BYTES;
+    long byteCount =
+        rowCount * events.getBytesPerRow() + discardedRowCount * columns.size() * Double.BYTES;
     MemoryBudget memory = reader.selectMemory(byteCount);
     var reserved = new AtomicLong(byteCount > MAX_UNRESERVED_BYTE_COUNT ? byteCount : 0);
     if (reserved.get() > 0) {

@@ -50,6 +50,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,13 +98,15 @@ final class RunPlanner {
 
   /**
    * Plans one run for each combination of {@code grid}; an empty grid has one combination. By
-   * default a run reads each input's newest seal.
+   * default a run reads each input's newest seal. {@code sweepReserver} gets the bytes that the
+   * runs will take, before the second one is compiled.
    */
   List<Submission> planRuns(
       String owner,
       SubmissionReader.State state,
       RunRequest request,
-      Map<String, List<Double>> grid) {
+      Map<String, List<Double>> grid,
+      LongConsumer sweepReserver) {
     checkOptions(request);
     SealedInputs sealed = request.mode() == Run.Mode.LIVE ? null : state.createSealedInputs();
     DatasetLookup datasets = sealed == null ? new CurrentDatasets(cluster.catalog()) : sealed;
@@ -152,6 +155,18 @@ final class RunPlanner {
         return runs.stream().<Submission>map(Submission.Repeat::new).toList();
       }
     }
+    long definitionBytes = (long) firstFlow.definition().encode().length * combinations.size();
+    checkArgument(
+        definitionBytes <= MAX_SWEEP_DEFINITION_BYTES,
+        "The sweep's flow definitions exceed " + MAX_SWEEP_DEFINITION_BYTES + " bytes; split it");
+    if (combinations.size() > 1) {
+      // Another parameter value can give a plan that is retained although the first is not.
+      long firstPlanBytes = estimatePlanBytes(firstFlow);
+      sweepReserver.accept(
+          definitionBytes
+              + Math.min(firstPlanBytes * combinations.size(), MAX_RETAINED_PLAN_BYTES)
+              + firstPlanBytes * Math.min(combinations.size(), PLANNING_THREAD_COUNT));
+    }
     // Shared columns are chosen after all flows are counted. Large plans are compiled again for
     // that.
     List<Optional<BoundFlow>> retainedFlows =
@@ -159,15 +174,8 @@ final class RunPlanner {
             combinations.size(),
             index -> {
               BoundFlow flow = index == 0 ? firstFlow : compiler.apply(index);
-              checkArgument(
-                  index > 0
-                      || (long) flow.definition().encode().length * combinations.size()
-                          <= MAX_SWEEP_DEFINITION_BYTES,
-                  "The sweep's flow definitions exceed "
-                      + MAX_SWEEP_DEFINITION_BYTES
-                      + " bytes; split it");
-              long planBytes = (long) StoredFlows.BYTES_PER_NODE * flow.plan().getNodes().size();
-              boolean isRetained = planBytes <= MAX_RETAINED_PLAN_BYTES / combinations.size();
+              boolean isRetained =
+                  estimatePlanBytes(flow) <= MAX_RETAINED_PLAN_BYTES / combinations.size();
               if (sharesColumns(request) && !(isRetained && canJoin(flow, request, grid))) {
                 binder.getNodeUses().addFlow(flow.plan());
               }
@@ -206,6 +214,10 @@ final class RunPlanner {
           return new Submission.NewRun(
               createSpec(runId, owner, flow, inputs, sealed, request, sweep, group));
         });
+  }
+
+  private static long estimatePlanBytes(BoundFlow flow) {
+    return (long) StoredFlows.BYTES_PER_NODE * flow.plan().getNodes().size();
   }
 
   private boolean canJoin(BoundFlow flow, RunRequest request, Map<String, List<Double>> grid) {

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -89,7 +90,7 @@ final class RunSubmissionService {
   /** Returns the run once it has ended, or after {@code wait}. */
   RunStatus submitRun(HttpCall call, RunRequest request, Duration wait) {
     AdmissionState admission = submitter.startAdmission(call.getPrincipal());
-    Batch batch = planBatch(call, request, Map.of());
+    Batch batch = planBatch(call, request, Map.of(), _ -> {});
     List<RunStatus> runs = confirmStarts(admitRuns(admission, batch, request.preview()));
     RunStatus run = runs.getFirst();
     Future<RunStatus> outcome =
@@ -103,11 +104,13 @@ final class RunSubmissionService {
   /** Starts no run unless all are valid. */
   List<RunStatus> submitSweep(HttpCall call, RunApi.SweepRequest request) {
     AdmissionState admission = submitter.startAdmission(call.getPrincipal());
-    Batch batch = planBatch(call, request.run(), request.grid());
-    boolean isSinglePreview = request.run().preview() && request.grid().isEmpty();
-    List<RunStatus> runs = confirmStarts(admitRuns(admission, batch, isSinglePreview));
-    registerVersions(batch, runs);
-    return runs;
+    try (var memory = new SweepMemory(call.getPrincipal().name())) {
+      Batch batch = planBatch(call, request.run(), request.grid(), memory::reserveBytes);
+      boolean isSinglePreview = request.run().preview() && request.grid().isEmpty();
+      List<RunStatus> runs = confirmStarts(admitRuns(admission, batch, isSinglePreview));
+      registerVersions(batch, runs);
+      return runs;
+    }
   }
 
   RunStatus retryRun(HttpCall call, RunId runId) {
@@ -152,10 +155,15 @@ final class RunSubmissionService {
    * refused here if it is overtaken. Other runs start first: their repeat then needs no planning,
    * during which it could be overtaken again.
    */
-  private Batch planBatch(HttpCall call, RunRequest request, Map<String, List<Double>> grid) {
+  private Batch planBatch(
+      HttpCall call,
+      RunRequest request,
+      Map<String, List<Double>> grid,
+      LongConsumer sweepReserver) {
     Principal user = call.getPrincipal();
     SubmissionReader.State state = reader.startRead(call, request.snapshotId());
-    List<Submission> submissions = planner.planRuns(user.name(), state, request, grid);
+    List<Submission> submissions =
+        planner.planRuns(user.name(), state, request, grid, sweepReserver);
     List<RunSpec> specs = listNewSpecs(submissions);
     // Refuses an attempt that its repeat has overtaken, whatever flow ids the two resolve to.
     List<String> keyTargets =

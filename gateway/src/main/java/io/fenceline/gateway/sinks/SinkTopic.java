@@ -86,7 +86,8 @@ final class SinkTopic implements AutoCloseable {
               ProducerConfig.BATCH_SIZE_CONFIG,
               Math.clamp(
                   bufferByteCount / 2 / writtenCount, MIN_BATCH_BYTE_COUNT, MAX_BATCH_BYTE_COUNT));
-      maxOpenBatchCount = Math.clamp(bufferByteCount / Math.max(1, batchByteCount), 1, writtenCount);
+      maxOpenBatchCount =
+          Math.clamp(bufferByteCount / Math.max(1, batchByteCount), 1, writtenCount);
       producer =
           new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     } catch (RuntimeException e) {
