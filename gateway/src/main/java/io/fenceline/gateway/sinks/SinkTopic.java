@@ -52,7 +52,6 @@ final class SinkTopic implements AutoCloseable {
           // A new transaction is refused until the previous one is complete.
           ProducerConfig.RETRY_BACKOFF_MS_CONFIG, "5");
 
-  private final KafkaSink sink;
   private final TopicPartition cursorPartition;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final KafkaProducer<byte[], byte[]> producer;
@@ -63,7 +62,6 @@ final class SinkTopic implements AutoCloseable {
   private boolean hasTransaction;
 
   SinkTopic(KafkaSink sink) {
-    this.sink = sink;
     cursorPartition = new TopicPartition(sink.topic(), 0);
     Properties properties = loadProperties(sink);
     consumer =

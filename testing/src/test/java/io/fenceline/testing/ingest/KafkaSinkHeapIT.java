@@ -53,7 +53,9 @@ class KafkaSinkHeapIT {
           .limit(SINK_COUNT - endedSinks.size())
           .forEach(status -> client.removeSink(status.sink().name()));
       Recordings.waitUntil(() -> client.listSinks().stream().allMatch(KafkaSinkHeapIT::hasEnded));
-      Map<String, Long> countsByKey = topics.readRecords("wide").stream().collect(Collectors.groupingBy(ConsumerRecord::key, Collectors.counting()));
+      Map<String, Long> countsByKey =
+          topics.readRecords("wide").stream()
+              .collect(Collectors.groupingBy(ConsumerRecord::key, Collectors.counting()));
       assertThat(countsByKey.values()).containsOnly((long) SINK_COUNT);
     }
   }
