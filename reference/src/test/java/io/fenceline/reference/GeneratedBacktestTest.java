@@ -188,6 +188,14 @@ class GeneratedBacktestTest {
       strings = {
         "cs_mean(if(cap > 1e9 and cs_top(cap, 9), lag(close, 1), null))",
         "cs_mean(cap / lag(cap, 1))",
+        "cs_mean(if(close / lag(close, 1) > 0, log(close / lag(close, 1)), null))",
+        "ts_mean(log(clip(close / lag(close, 1), 0.5, 2)) - lag(last(prices.fx), 1), 20)",
+        "ts_mean(log(greatest(close / lag(close, 1), 0.5)) - lag(last(prices.fx), 1), 20)",
+        "ts_mean(log(if(close > 5, close / lag(close, 1), null)) - lag(last(prices.fx), 1), 20)",
+        "cs_mean(r / lag(r, 1));let r = greatest(close, lag(close, 1)) - least(last(prices.open), lag(close, 1))",
+        "cs_mean(r / lag(r, 1));let r = greatest(close - last(prices.open), abs(close - lag(close, 1)))",
+        "cs_mean(if(last(prices.fx), lag(cs_rank(close, by = last(prices.rating)), 1), null))",
+        "cs_mean(if(last(prices.rating) == \"buy\", lag(last(estimates.surprise), 1), null))",
         "cs_mean(log(1 + last(prices.ret)) - lag(last(prices.fx), 1))",
         "cs_mean(if(last(prices.surprise) > 0, lag(close, 5) / lag(close, 20) - 1, null))",
         "cs_mean(if(last(prices.surprise) / close > 0.1, lag(cs_rank(close), 5), null))",
@@ -203,7 +211,10 @@ class GeneratedBacktestTest {
         "cs_sum(lag(first_release(lag(last(estimates.surprise), 5) / cap), 1) * last(prices.ret))"
       })
   void featureWithoutLookAheadIsAccepted(String expression) {
-    assertThat(isRefused("output x = " + expression, createCatalog())).isFalse();
+    String[] parts = expression.split(";", 2);
+    String definition = parts.length > 1 ? parts[1] + ";" : "";
+
+    assertThat(isRefused(definition + "output x = " + parts[0], createCatalog())).isFalse();
   }
 
   @ParameterizedTest
@@ -215,6 +226,9 @@ class GeneratedBacktestTest {
         "cs_sum(lag(%s(signal), 1) + 0 * sqrt(last(prices.ret)))",
         "cs_sum(lag(%s(signal), 1) + 0 * log(close / lag(close, 1) - 1))",
         "cs_sum(lag(%s(signal), 1) + 0 / (last(prices.ret) > 0))",
+        "cs_sum(lag(%s(signal), 1) + 0 * log(clip(close / lag(close, 1) - 1, -0.5, 0.5)))",
+        "cs_mean(if(last(prices.fx) > 0, lag(%s(last(estimates.rating == \"buy\")), 1), null))",
+        "cs_mean(lag(%s(count(estimates.close, where = estimates.rating == \"buy\")), 1) / cap)",
         "cs_sum(sign(signal / lag(%s(signal), 1)))",
         "cs_sum(signal / lag(%s(signal), 1) > 0)",
         "cs_sum(last(prices.ret) / lag(%s(last(prices.ret)), 1))",
@@ -310,6 +324,7 @@ class GeneratedBacktestTest {
             new Schema.Column("market_cap", ColumnType.FLOAT64),
             new Schema.Column("dollar_volume", ColumnType.FLOAT64),
             new Schema.Column("volume", ColumnType.FLOAT64),
+            new Schema.Column("rating", ColumnType.STRING),
             new Schema.Column("shares", ColumnType.FLOAT64),
             new Schema.Column("surprise", ColumnType.FLOAT64));
     return TestCatalog.of(

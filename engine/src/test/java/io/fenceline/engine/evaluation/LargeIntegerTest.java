@@ -120,6 +120,7 @@ class LargeIntegerTest {
         "ts_std(sum(t.id * t.price) / sum(t.price), 3)",
         "cs_demean(sum(t.id))",
         "sum(t.side * t.id)",
+        "sum(t.qty * t.id)",
         "cs_sum(last(t.id / 1e6 * t.side))",
         "ts_sum(last(t.side) * id, 3)",
         "id * price - lag(id, 1) * price",
@@ -258,6 +259,7 @@ class LargeIntegerTest {
         Schema.of(
             new Schema.Column("id", ColumnType.INT64),
             new Schema.Column("size", ColumnType.INT64),
+            new Schema.Column("qty", ColumnType.FLOAT64),
             new Schema.Column("side", ColumnType.FLOAT64),
             new Schema.Column("price", ColumnType.FLOAT64));
     return TestCatalog.of(new TestDataset("t", schema, versions));
@@ -269,6 +271,16 @@ class LargeIntegerTest {
         key,
         eventTime,
         knownTime,
-        Map.of("id", id, "size", price, "side", price > 5 ? -1.0 : 1.0, "price", price));
+        Map.of(
+            "id",
+            id,
+            "size",
+            price,
+            "qty",
+            price > 5 ? -1.0 : 1.0,
+            "side",
+            price > 5 ? -1.0 : 1.0,
+            "price",
+            price));
   }
 }

@@ -4,9 +4,11 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.flow.check.LagDependence.Series;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
@@ -62,7 +64,12 @@ final class BarProbes {
   Probe deriveFromCall(BoundCall call, Term term, Series series) {
     Probe probe = evaluateCall(call, term);
     if (probe == null) {
-      return createVariable(term, series);
+      Probe variable = createVariable(term, series);
+      OptionalDouble flat = evaluateFlatGuard(call);
+      if (flat.isEmpty()) {
+        return variable;
+      }
+      probe = variable.withFlat(flat.getAsDouble());
     }
     probesByTerm.put(term.getHash(), probe);
     return probe;
@@ -105,6 +112,26 @@ final class BarProbes {
               .mapValues(value -> value / call.getOptions().getInt("n"))
               .withFlat(first.flat);
       default -> null;
+    };
+  }
+
+  /** Evaluates a bound or a mask at constant prices, so that a guarded gross return stays one. */
+  private OptionalDouble evaluateFlatGuard(BoundCall call) {
+    String name = SplitDegrees.getBuiltInName(call);
+    if (!List.of("clip", "least", "greatest", "if").contains(name)
+        || !call.getOperands().stream()
+            .allMatch(operand -> operand.value() instanceof Value.Bars)) {
+      return OptionalDouble.empty();
+    }
+    double[] flats = call.getOperands().stream().mapToDouble(each -> getProbe(each).flat).toArray();
+    return switch (name) {
+      case "clip" -> OptionalDouble.of(Math.min(Math.max(flats[0], flats[1]), flats[2]));
+      case "least" -> Arrays.stream(flats).min();
+      case "greatest" -> Arrays.stream(flats).max();
+      default ->
+          Double.isNaN(flats[1]) || Double.isNaN(flats[2])
+              ? Arrays.stream(flats).skip(1).filter(flat -> !Double.isNaN(flat)).findFirst()
+              : OptionalDouble.empty();
     };
   }
 

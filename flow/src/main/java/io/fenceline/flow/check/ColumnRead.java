@@ -13,13 +13,13 @@ import java.util.stream.Stream;
  *
  * @param isUnlisted whether it is a number, but no price, quantity or count of shares
  */
-record ColumnRead(String input, String name, boolean isUnlisted) {
+record ColumnRead(String input, String name, boolean isUnlisted, boolean isString) {
   private static final String PRICE = "price";
   private static final String QUANTITY = "quantity";
   private static final String SHARE_COUNT = "shares";
 
   private ColumnRead(String input, String name) {
-    this(input, name, false);
+    this(input, name, false, false);
   }
 
   static ColumnRead of(String input, RecordExpression.Column column) {
@@ -31,7 +31,11 @@ record ColumnRead(String input, String name, boolean isUnlisted) {
     }
     return ColumnNames.isQuantity(column.name())
         ? new ColumnRead(input, QUANTITY)
-        : new ColumnRead(input, column.name(), column.type() == ValueType.NUMBER);
+        : new ColumnRead(
+            input,
+            column.name(),
+            column.type() == ValueType.NUMBER,
+            column.type() == ValueType.STRING);
   }
 
   static Stream<ColumnRead> streamColumns(Input input, RecordExpression expression) {

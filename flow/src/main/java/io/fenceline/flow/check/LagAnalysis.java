@@ -17,6 +17,7 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,8 @@ final class LagAnalysis {
   private final long delay;
   private final BarProbes probes = new BarProbes();
   private final Map<Object, Integer> seriesIndexes = new HashMap<>();
+  private final Map<Integer, String> operatorNamesByIndex = new HashMap<>();
+  private final BitSet rangeIndexes = new BitSet();
 
   /** {@code delay} is that of the flow. */
   LagAnalysis(long delay) {
@@ -131,6 +134,10 @@ final class LagAnalysis {
                 .withKinds(
                     deriveKind(call, series, Series::kind),
                     deriveKind(call, series, Series::listedKind)));
+    operatorNamesByIndex.putIfAbsent(result.series().index(), name);
+    if (isRange(name, operands)) {
+      rangeIndexes.set(result.series().index());
+    }
     if (isNullForSomeReturns(name, call)) {
       result = result.withSeries(result.series().withKind(ValueKind.RETURN_MASK));
     }
@@ -141,6 +148,17 @@ final class LagAnalysis {
             && BarAge.ZERO.equals(series.minAge())
         ? deriveImplicitLag(call, result)
         : result;
+  }
+
+  /** Recognizes both spellings of a true range. */
+  private boolean isRange(String name, List<LagDependence> operands) {
+    List<String> names =
+        operands.stream()
+            .map(each -> operatorNamesByIndex.getOrDefault(each.series().index(), ""))
+            .toList();
+    return name.equals("-")
+        ? names.equals(List.of("greatest", "least"))
+        : name.equals("greatest") && names.contains("abs");
   }
 
   private static boolean takesSign(String name, BoundCall call) {
@@ -265,13 +283,13 @@ final class LagAnalysis {
     return score.withReads(reads, score.marked()).withLags(List.copyOf(lags));
   }
 
-  private static LagDependence deriveElementwise(String name, List<LagDependence> operands) {
+  private LagDependence deriveElementwise(String name, List<LagDependence> operands) {
     LagDependence first = operands.getFirst();
     LagDependence last = operands.getLast();
     LagDependence result =
         switch (name) {
           case "+", "-" -> LagPairing.pairTerms(first, last);
-          case "/" -> LagPairing.pairQuotient(first, last);
+          case "/" -> LagPairing.pairQuotient(first, last, rangeIndexes.get(last.series().index()));
           case "<", "<=", ">", ">=", "==", "!=", "least", "greatest", "clip" ->
               operands.stream().reduce(LagPairing::pairCompared).orElseThrow();
           case "if" -> LagPairing.pairBranches(first, operands.get(1), last);

@@ -38,13 +38,14 @@ final class LagPairing {
 
   /**
    * Any unlisted column can contain the return that follows a signal's revision. Nothing follows
-   * the correction of a price, so only an evident return evaluates its lag.
+   * the correction of a price, so only an evident return evaluates its lag. A string is more often
+   * a group than a signal, so a flag may select its lag.
    */
   private static boolean canEvaluate(Series selector, Lag lag) {
     return selector.form().hasChange()
-        || (lag.reads().hasSignals()
-            ? selector.kind().canSelectByReturn() || selector.reads().hasSignals()
-            : selector.listedKind().canSelectByReturn());
+        || (lag.reads().hasOnlyMarketData() ? selector.listedKind() : selector.kind())
+            .canSelectByReturn()
+        || (lag.reads().hasSignals() && selector.reads().hasSignals());
   }
 
   /** Merges {@code value} with an operand that decides whether the result has it. */
@@ -56,7 +57,7 @@ final class LagPairing {
   }
 
   private static boolean isMaskedByReturn(Lag lag, LagDependence mask) {
-    return lag.reads().hasSignals() || mask.series().listedKind() == ValueKind.RETURN_MASK;
+    return !lag.reads().hasOnlyMarketData() || mask.series().listedKind() == ValueKind.RETURN_MASK;
   }
 
   /** The sign of a ratio is that of the product, which is no change. */
@@ -97,10 +98,18 @@ final class LagPairing {
 
   /**
    * A quotient is a product with a reciprocal. A later volatility or quantity only scales a lag.
+   * {@code isRange} tells whether the divisor is a range of prices, which has no sign.
    */
-  static LagDependence pairQuotient(LagDependence dividend, LagDependence divisor) {
+  static LagDependence pairQuotient(
+      LagDependence dividend, LagDependence divisor, boolean isRange) {
     LagDependence scaled = dividend;
-    if (dividend.series().isSameSeries(divisor.series())) {
+    boolean isSameSeries = dividend.series().isSameSeries(divisor.series());
+    boolean isUnsigned =
+        divisor.series().reads().hasOnlyMarketData()
+            && (isRange || !divisor.series().listedKind().canSelectByReturn());
+    if (isSameSeries && isUnsigned) {
+      scaled = omitChanges(dividend, divisor);
+    } else if (isSameSeries) {
       Use use = isEvidentReturn(divisor.series()) ? Use.OWN_PRODUCT : Use.OWN_RATIO;
       scaled =
           omitChanges(dividend, divisor)
@@ -110,7 +119,7 @@ final class LagPairing {
       LagDependence weight =
           dividend.removeLags(lag ->
               (lag.form() == Form.LEVEL && isChange(lag, dividend, divisor))
-                  || (!lag.reads().hasSignals() && isQuantity(divisor.series())));
+                  || (lag.reads().hasOnlyMarketData() && isQuantity(divisor.series())));
       scaled = dividend.merge(applyWeight(weight, divisor, Use.WEIGHT));
     }
     return markChange(

@@ -15,13 +15,15 @@ import java.util.Set;
  * @param hasSignals whether it reads a model, or at any depth a column that {@linkplain
  *     ColumnRead#isUnlisted is unlisted}. The market can react to their revisions, whereas it has
  *     always known the right price and volume
+ * @param hasStrings whether it reads a string at any depth, which can be a signal but no return
  */
 record SeriesReads(
     Set<String> inputs,
     Set<ColumnRead> columns,
     BigInteger aggregates,
     BigInteger crossSections,
-    boolean hasSignals) {
+    boolean hasSignals,
+    boolean hasStrings) {
   static final SeriesReads NONE = ofRecords(Set.of(), Set.of());
 
   static SeriesReads ofRecords(Set<String> inputs, Set<ColumnRead> columns) {
@@ -30,7 +32,8 @@ record SeriesReads(
         columns,
         BigInteger.ZERO,
         BigInteger.ZERO,
-        columns.stream().anyMatch(ColumnRead::isUnlisted));
+        columns.stream().anyMatch(ColumnRead::isUnlisted),
+        columns.stream().anyMatch(ColumnRead::isString));
   }
 
   SeriesReads merge(SeriesReads other) {
@@ -39,13 +42,14 @@ record SeriesReads(
         mergeSets(columns, other.columns),
         aggregates.or(other.aggregates),
         crossSections.or(other.crossSections),
-        hasSignals || other.hasSignals);
+        hasSignals || other.hasSignals,
+        hasStrings || other.hasStrings);
   }
 
   SeriesReads enterAggregate(int index) {
     return inputs.isEmpty()
         ? NONE
-        : new SeriesReads(inputs, columns, toBit(index), BigInteger.ZERO, hasSignals);
+        : new SeriesReads(inputs, columns, toBit(index), BigInteger.ZERO, hasSignals, hasStrings);
   }
 
   SeriesReads enterCrossSection(int index) {
@@ -54,12 +58,16 @@ record SeriesReads(
 
   /** Each version of a model restates its result, whatever the features read. */
   SeriesReads enterModel(int index) {
-    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index), true);
+    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index), true, hasStrings);
   }
 
   /** As {@link #enterCrossSection}, also if it reads no input. */
   SeriesReads toCrossSection(int index) {
-    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index), hasSignals);
+    return new SeriesReads(inputs, Set.of(), BigInteger.ZERO, toBit(index), hasSignals, hasStrings);
+  }
+
+  boolean hasOnlyMarketData() {
+    return !hasSignals && !hasStrings;
   }
 
   boolean hasCrossSections() {

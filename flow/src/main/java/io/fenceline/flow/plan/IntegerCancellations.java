@@ -134,15 +134,29 @@ final class IntegerCancellations {
     }
     List<RecordExpression> operands = call.arguments();
     for (int index = 0; index < operands.size(); index++) {
-      if (hasSignColumn(uses, operands.get(index), input)
+      RecordExpression factor = operands.get(index);
+      if (hasSignColumn(uses, factor, input)
           || (call.operator().getName().equals("*")
-              && streamColumnNames(operands.get(index))
-                  .anyMatch(name -> !ColumnNames.isPrice(name) && !isQuantityName(name))
-              && !listFlags(uses, operands.get(1 - index), input).derived.isEmpty())) {
+              && listFlags(uses, operands.get(1 - index), input).derived.stream()
+                  .anyMatch(flag -> canHaveSigns(factor, flag)))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A signed quantity counts unless it weights market data, whose products are approximate. */
+  private static boolean canHaveSigns(RecordExpression factor, RecordFlag flag) {
+    return streamColumnNames(factor)
+        .anyMatch(name ->
+            isUnlistedName(name)
+                || (isQuantityName(name)
+                    && streamColumnNames(flag.expression())
+                        .anyMatch(IntegerCancellations::isUnlistedName)));
+  }
+
+  private static boolean isUnlistedName(String name) {
+    return !ColumnNames.isPrice(name) && !isQuantityName(name);
   }
 
   static boolean isQuantity(RecordFlag flag) {

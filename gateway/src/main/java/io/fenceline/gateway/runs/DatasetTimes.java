@@ -22,7 +22,7 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
   private static final int MIN_SAMPLED_SEGMENT_COUNT = 3;
   private static final int MAX_SAMPLED_SEGMENT_COUNT = 64;
   private static final long SAMPLED_BYTE_COUNT = 16 << 20;
-  private static final int SAMPLE_COUNT = 2_048;
+  static final int SAMPLE_COUNT = 2_048;
   static final long MAX_SCANNED_BYTE_COUNT = 1 << 30;
   static final int MAX_SCANNED_SEGMENT_COUNT = 4_096;
   private static final int MAX_EVENT_TIME_COUNT = 1 << 16;

@@ -70,12 +70,22 @@ final class DelayChecker {
     }
     return reads.listCurrentBarInputs().stream()
         .filter(input -> reads.isRequiredAtCurrentBar(input) && !flow.getDataset(input).isLive())
-        .flatMap(
-            input -> sampleLateRecords(input, windows).describeShortDelay(input.name()).stream())
+        .flatMap(input -> describeShortDelay(input, windows).stream())
         .findFirst()
         .map(problem ->
             problem
                 + ". Raise the delay, list the timely keys in the input statement, or read the earlier records with latest(...) or ffill(...)");
+  }
+
+  /**
+   * A sample can be a revision of a timely record in another segment, so a finding is confirmed.
+   */
+  private Optional<String> describeShortDelay(Input input, WindowRange windows) {
+    LateRecords records = sampleLateRecords(input, windows);
+    return records
+        .describeShortDelay(input.name())
+        .map(_ -> inputTimes.omitRevisions(flow.getDataset(input), records.samples()))
+        .flatMap(samples -> new LateRecords(schedule, samples).describeShortDelay(input.name()));
   }
 
   /**

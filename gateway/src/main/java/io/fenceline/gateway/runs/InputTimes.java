@@ -106,6 +106,8 @@ public final class InputTimes {
 
   private record RangeKey(ContentKey content, long startTime, long endTime) {}
 
+  private record SamplesKey(ContentKey content, List<SegmentTimes.Sample> samples) {}
+
   private record LateRangeKey(LatenessKey lateness, long startTime, long endTime) {}
 
   private record SegmentBarsKey(SegmentRef segment, @Nullable List<String> keys, BarsKey bars) {}
@@ -132,6 +134,8 @@ public final class InputTimes {
   private final AsyncCache<SegmentBarsKey, LastBarTimes> segmentBarTimes =
       createCache(LastBarTimes::estimateByteCount);
   private final AsyncCache<LateBarsKey, LateBars> lateBars = createCache(_ -> 256);
+  private final AsyncCache<SamplesKey, Set<SegmentTimes.Sample>> revisions =
+      createCache(_ -> 100 * DatasetTimes.SAMPLE_COUNT);
   private final AsyncCache<LateRangeKey, Boolean> lateRanges = createCache(_ -> 1);
   private final AsyncCache<LatenessKey, OptionalLong> usualLatenesses =
       createCache(_ -> Long.BYTES);
@@ -303,6 +307,46 @@ public final class InputTimes {
                 new DatasetTimes(
                     RangeSample.mergeSamples(readSegments(dataset, filter, reader)), null))
         .samples();
+  }
+
+  /**
+   * Omits each sample whose key and event time have a row that was known earlier. Omits all if that
+   * would read more than {@link DatasetTimes} scans. {@code samples} must not be empty.
+   */
+  List<SegmentTimes.Sample> omitRevisions(DatasetInfo dataset, List<SegmentTimes.Sample> samples) {
+    LongSummaryStatistics times =
+        samples.stream().mapToLong(SegmentTimes.Sample::eventTime).summaryStatistics();
+    Set<SegmentTimes.Sample> omitted =
+        getOrLoad(
+            revisions,
+            new SamplesKey(ContentKey.of(dataset), samples),
+            () ->
+                readSegments(
+                    dataset,
+                    SegmentFilter.ofEventTimes(times.getMin() - 1, times.getMax()),
+                    DatasetTimes.MAX_SCANNED_SEGMENT_COUNT,
+                    segments -> findRevisions(segments, samples)));
+    return samples.stream().filter(sample -> !omitted.contains(sample)).toList();
+  }
+
+  private Set<SegmentTimes.Sample> findRevisions(
+      List<SegmentRef> segments, List<SegmentTimes.Sample> samples) {
+    if (segments.size() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT
+        || segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum()
+            > DatasetTimes.MAX_SCANNED_BYTE_COUNT) {
+      return Set.copyOf(samples);
+    }
+    return segments.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READ_COUNT,
+                segment ->
+                    readSegment(
+                        timeLoader,
+                        segment,
+                        loaded -> SegmentTimes.selectRevisions(loaded, samples))))
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   /** See {@link LateRecords#canBeNoted}. Reads no segment. */

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,32 @@ record SegmentTimes(
         + 40 * delays.buckets().size()
         + 24 * earliestEventTimes.size()
         + (firstKnownTimes == null ? 0 : 32 * firstKnownTimes.size());
+  }
+
+  /**
+   * Selects the samples whose key and event time {@code segment} has with an earlier known time.
+   */
+  static List<Sample> selectRevisions(Segment segment, List<Sample> samples) {
+    var revisions = new ArrayList<Sample>();
+    samples.stream()
+        .collect(Collectors.groupingBy(Sample::key, Collectors.groupingBy(Sample::eventTime)))
+        .forEach((key, samplesByTime) -> {
+          int keyIndex = segment.getKeys().findIndex(key);
+          if (keyIndex < 0) {
+            return;
+          }
+          for (int row = segment.getKeyStart(keyIndex);
+              row < segment.getKeyStart(keyIndex + 1);
+              row++) {
+            for (Sample sample :
+                samplesByTime.getOrDefault(segment.getEventTimes().get(row), List.of())) {
+              if (segment.getKnownTime(row) < sample.knownTime()) {
+                revisions.add(sample);
+              }
+            }
+          }
+        });
+    return revisions;
   }
 
   static List<Sample> readSamples(Segment segment, int[] ascendingRows) {

@@ -6,6 +6,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +40,13 @@ final class SplitDirections {
   /** A volume can fall at one split by chance, so fewer count only if its name agrees. */
   private static final int MIN_SPLIT_COUNT = 3;
 
-  private static final int BAR_COUNT_PER_SIDE = 5;
+  private static final int MIN_BAR_COUNT_PER_SIDE = 5;
   private static final long MAX_READ_BYTE_COUNT = 128 << 20;
   private static final long MAX_RATIO_COUNT = 1 << 20;
   private static final int MAX_SEGMENT_COUNT = 256;
 
   /** {@code value} is NaN for a null or a deletion. */
   private record Cell(String key, long eventTime, long ordinal, double value) {}
-
-  /** {@code hasInverseRatios} tells whether most large ratios are below 1. */
-  private record Splits(List<Cell> sample, boolean hasInverseRatios) {}
 
   /** A live dataset is sampled again only once it has doubled. */
   private record ColumnKey(ContentHash datasetId, long rowCount, String name) {
@@ -58,11 +57,11 @@ final class SplitDirections {
     }
   }
 
-  private record JumpKey(ColumnKey column, Splits splits, long barDuration) {}
+  private record JumpKey(ColumnKey column, List<Cell> splits, long barDuration, int maxCount) {}
 
   private final InputTimes.ManifestReader manifests;
   private final Function<SegmentRef, Segment> loader;
-  private final AsyncCache<ColumnKey, Splits> splitsByColumn = createCache();
+  private final AsyncCache<ColumnKey, List<Cell>> splitsByColumn = createCache();
   private final AsyncCache<JumpKey, List<Double>> exponentsByColumn = createCache();
 
   SplitDirections(InputTimes.ManifestReader manifests, Function<SegmentRef, Segment> loader) {
@@ -105,41 +104,41 @@ final class SplitDirections {
       return List.of();
     }
     DatasetInfo ratioDataset = flow.getDataset(ratios.input());
-    Splits splits =
+    List<Cell> splits =
         getOrLoad(
             splitsByColumn,
             ColumnKey.of(ratioDataset, ratios.name()),
             () -> sampleSplits(ratioDataset, ratios.name()));
-    // The usual flow waits for no segment of its prices.
-    if (adjustment.getNamedExponent() == adjustment.exponent() && !splits.hasInverseRatios) {
-      return List.of();
-    }
     DatasetInfo dataset = flow.getDataset(column.input());
     Schedule schedule = flow.plan().getSchedule();
-    return getOrLoad(
-        exponentsByColumn,
-        new JumpKey(ColumnKey.of(dataset, column.name()), splits, schedule.getBarDuration()),
-        () ->
-            splits.sample.stream()
-                .map(split -> measureExponent(dataset, column.name(), schedule, split))
-                .filter(Double::isFinite)
-                .limit(MAX_SPLIT_COUNT)
-                .toList());
+    ColumnKey columnKey = ColumnKey.of(dataset, column.name());
+    IntFunction<List<Double>> sampler =
+        maxCount ->
+            getOrLoad(
+                exponentsByColumn,
+                new JumpKey(columnKey, splits, schedule.getBarDuration(), maxCount),
+                () ->
+                    splits.stream()
+                        .map(split -> measureExponent(dataset, column.name(), schedule, split))
+                        .filter(Double::isFinite)
+                        .limit(maxCount)
+                        .toList());
+    // The usual flow reads only one split, which agrees with it and with its column's name.
+    boolean isUsual =
+        adjustment.getNamedExponent() == adjustment.exponent()
+            && sampler.apply(1).stream().noneMatch(each -> each * adjustment.exponent() < -0.5);
+    return isUsual ? List.of() : sampler.apply(MAX_SPLIT_COUNT);
   }
 
   /** Samples the newest splits, and more than it needs, since a dataset can lack their keys. */
-  private Splits sampleSplits(DatasetInfo dataset, String name) {
-    List<Cell> splits =
-        dataset.statistics().rowCount() > MAX_RATIO_COUNT
-            ? List.of()
-            : readCells(dataset, name, null, SegmentFilter.ALL).stream()
-                .filter(cell -> cell.value > 0 && Math.abs(Math.log(cell.value)) > MIN_LOG_RATIO)
-                .sorted(
-                    Comparator.comparingLong(Cell::eventTime).reversed().thenComparing(Cell::key))
-                .toList();
-    return new Splits(
-        splits.stream().limit(2 * MAX_SPLIT_COUNT).toList(),
-        2 * splits.stream().filter(split -> split.value < 1).count() > splits.size());
+  private List<Cell> sampleSplits(DatasetInfo dataset, String name) {
+    return dataset.statistics().rowCount() > MAX_RATIO_COUNT
+        ? List.of()
+        : readCells(dataset, name, null, SegmentFilter.ALL).stream()
+            .filter(cell -> cell.value > 0 && Math.abs(Math.log(cell.value)) > MIN_LOG_RATIO)
+            .sorted(Comparator.comparingLong(Cell::eventTime).reversed().thenComparing(Cell::key))
+            .limit(2 * MAX_SPLIT_COUNT)
+            .toList();
   }
 
   /** Returns NaN if the column has no positive values on both sides of the split. */
@@ -148,11 +147,16 @@ final class SplitDirections {
     if (bar < schedule.getFirstBar() || bar > schedule.getLastBar()) {
       return Double.NaN;
     }
-    long startTime =
-        schedule.getBarStart(Math.max(schedule.getFirstBar(), bar - BAR_COUNT_PER_SIDE));
+    // Each side covers a whole day, because a volume depends on the time of day.
+    long barCount =
+        Math.max(
+            MIN_BAR_COUNT_PER_SIDE,
+            schedule.getCalendar() == null
+                ? Times.DAY / schedule.getBarDuration()
+                : schedule.getMaxBarsPerSession());
+    long startTime = schedule.getBarStart(Math.max(schedule.getFirstBar(), bar - barCount));
     long splitTime = schedule.getBarStart(bar);
-    long endTime =
-        schedule.getBarEnd(Math.min(schedule.getLastBar(), bar + BAR_COUNT_PER_SIDE - 1));
+    long endTime = schedule.getBarEnd(Math.min(schedule.getLastBar(), bar + barCount - 1));
     List<Cell> cells =
         readCells(dataset, name, split.key, SegmentFilter.ofEventTimes(startTime, endTime));
     return Math.log(findMedian(cells, splitTime, endTime) / findMedian(cells, startTime, splitTime))

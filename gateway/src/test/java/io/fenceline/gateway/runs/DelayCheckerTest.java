@@ -100,6 +100,26 @@ class DelayCheckerTest {
   }
 
   @Test
+  void refusesNoDelayThatOnlyRevisionsInOtherSegmentsMiss() {
+    var batches = new ArrayList<RecordBatchBuilder>();
+    for (long lag : List.of(0L, 3 * HOUR, 6 * HOUR)) {
+      batches.add(new RecordBatchBuilder(Schema.of()));
+      for (int day = 1; day <= 100; day++) {
+        batches.getLast().addRow("K", day * DAY, 0, day * DAY + lag, false);
+      }
+    }
+    String text = "input trades\nbar 1d\ndelay 30m\noutput n = sum(trades.size)";
+    var windows = new WindowRange(1, 101);
+
+    assertThat(createChecker(batches, false, text, new AtomicInteger()).describeRangeDelay(windows))
+        .isEmpty();
+    assertThat(
+            createChecker(batches.subList(1, 3), false, text, new AtomicInteger())
+                .describeRangeDelay(windows))
+        .isPresent();
+  }
+
+  @Test
   void readsNoSegmentAgainForARangeOfTimelyRecords() {
     var readCount = new AtomicInteger();
 
