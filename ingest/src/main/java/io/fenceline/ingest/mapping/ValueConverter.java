@@ -65,6 +65,9 @@ final class ValueConverter {
             && source.type() == type;
     if (isNumeric(type) && origin == Origin.OTHER) {
       TypeLimits.checkColumn(cells, column, isDeclared).ifPresent(notes);
+      NullNumbers.checkSpellings(
+              cells, column, spelling.listUnpaddedNullNumbers(cells.name(), type), isDeclared)
+          .ifPresent(notes);
     }
     if (type == ColumnType.STRING) {
       checkKeptCodes(cells, column);
@@ -118,14 +121,9 @@ final class ValueConverter {
               roundDecimals(decimals.cells());
           default -> parseCells(cells, type);
         };
-    if (!isNumeric(type)) {
-      return column;
-    }
-    return NullNumbers.markNulls(
-        column,
-        cells.column() instanceof SourceColumn.Text
-            ? spelling.listUnpaddedNullNumbers(cells.name(), type)
-            : spelling.listNullNumbers(cells.name(), type));
+    return isNumeric(type) && !(cells.column() instanceof SourceColumn.Text)
+        ? NullNumbers.markNulls(column, spelling.listNullNumbers(cells.name(), type))
+        : column;
   }
 
   /**

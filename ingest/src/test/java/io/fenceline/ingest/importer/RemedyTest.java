@@ -82,6 +82,8 @@ class RemedyTest {
       symbol;event_time;known_time;x/A;E;K;165/B;E;K;2.055 ||                   || decimal_comma=true thousands_separator=.
       H/A,E,K,1/B,E,K,9223372036854775807                 ||                    || null_values=["9223372036854775807"]
       H/A,E,K,1/B,E,K,9223372036854775807                 ||                    || types={"x":"int64"}
+      H/A,E,K,-1/B,E,K,-1.00                              || null_values=["-1"] || types={"x":"float64"}
+      H/A,E,K,-1/B,E,K,-1.00                              || null_values=["-1"] || column_null_values={"x":["-1.00"]}
       H/A,E,K,1 > H/B,E,K,037833100                       ||                    || types={"x":"float64"}
       H/A,E,K,9007199254740993 > H/B,E,K,1.5              ||                    || types={"x":"float64"}
       H/A,E,K,C                                           || null_values=["C"]  || types={"x":"string"}
@@ -165,6 +167,7 @@ class RemedyTest {
               "were skipped",
               "was read as strings",
               "has the number",
+              "keeps the number",
               "was kept as text",
               "were not read",
               "holds objects"),

@@ -123,10 +123,8 @@ class TextImportTest {
           1 x                 | 'types': {'x': 'string'}                          | '1' 'x'
           "1.234,5" 7         | 'decimal_comma': true, 'thousands_separator': '.' | 1234.5 7.0
           "" "" 3             | ``                                                | null null 3.0
-          -999 -999.0 ? 3     | 'null_values': ['-999', '?']                      | null null null 3.0
-          -999 -9.99E2 -99    | 'null_values': ['-999.0']                         | null null -99.0
-          -999.0 3            | 'null_values': ['-999'], 'types': {'x': 'int64'}  | null 3
-          "-999,00" 3         | 'null_values': ['-999'], 'decimal_comma': true    | null 3.0
+          -999 -999.0 ? 3     | 'null_values': ['-999', '-999.0', '?']            | null null null 3.0
+          -1 -1.00 3          | 'null_values': ['-1'], 'types': {'x': 'float64'}  | null -1.0 3.0
           -999 -999.0 a       | 'null_values': ['-999'], 'types': {'x': 'string'} | null '-999.0' 'a'
           0000 0 0.0          | 'null_values': ['0000']                           | null 0.0 0.0
           -0 0                | 'null_values': ['-0'], 'types': {'x': 'int64'}    | null 0
@@ -135,6 +133,25 @@ class TextImportTest {
     assertThat(new ImportFixture(options).importText(formatColumn(cells.split(" ", -1))))
         .map(row -> row.substring(row.lastIndexOf('|') + 1))
         .containsExactly(expectedValues.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          -1.00     | 'null_values': ['-1']
+          -9.99E2   | 'null_values': ['-999.0']
+          0         | 'column_null_values': {'x': ['0.00']}
+          "-999,00" | 'null_values': ['-999'], 'decimal_comma': true
+          """)
+  void refusesAnotherSpellingOfANullValue(String cell, String options) {
+    String text = cell.replace("\"", "");
+
+    assertThatThrownBy(() -> new ImportFixture(options).importText(formatColumn("3", cell)))
+        .hasMessageStartingWith("t.csv, line 3, column 'x': '" + text + "'")
+        .hasMessageContainingAll("--column-null-value 'x=" + text, "--type 'x=float64'");
   }
 
   @ParameterizedTest
