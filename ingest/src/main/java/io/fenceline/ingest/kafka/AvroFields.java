@@ -8,14 +8,17 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.ColumnNames;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,7 @@ final class AvroFields {
   private final io.fenceline.core.record.Schema datasetSchema;
   private final ReadOptions options;
   private final Map<String, String> pathsByAlias;
-  private final Set<String> omittedPaths;
+  private final Map<String, Set<String>> omittedPathsByAbsentName = new HashMap<>();
   private final IdentityHashMap<Schema, Map<String, List<String>>> namesBySchema =
       new IdentityHashMap<>();
   private final Set<String> binaryPaths = new HashSet<>();
@@ -46,7 +49,7 @@ final class AvroFields {
     this.recordName = recordName;
     this.options = options;
     pathsByAlias = new TreeMap<>(checkpoint.fieldAliases());
-    omittedPaths = new HashSet<>(checkpoint.omittedFields());
+    checkpoint.omittedFields().forEach(this::addOmittedPaths);
   }
 
   static String appendName(String path, String name) {
@@ -58,9 +61,9 @@ final class AvroFields {
     return pathsByAlias;
   }
 
-  /** Returns the fields that {@code --columns} left out of records that lacked a stated field. */
-  Set<String> getOmittedPaths() {
-    return omittedPaths;
+  /** Returns, by stated name, the fields that {@code --columns} left out of records without it. */
+  Map<String, Set<String>> getOmittedPaths() {
+    return omittedPathsByAbsentName;
   }
 
   List<String> getNotes() {
@@ -127,25 +130,36 @@ final class AvroFields {
       }
     }
     for (int index = 0; !pathsByAlias.isEmpty() && index < names.size(); index++) {
-      names.set(index, resolveName(path, names.get(index), names));
+      names.set(index, resolveName(record, path, names.get(index), names));
     }
-    addOmittedPaths(path, names);
+    recordAbsentNames(path, names);
     return names;
   }
 
   /** A later schema can reveal that one of these fields is the absent one under its former name. */
-  private void addOmittedPaths(String parentPath, List<String> names) {
+  private void recordAbsentNames(String parentPath, List<String> names) {
+    if (options.columns().isEmpty()) {
+      return;
+    }
     List<String> paths = names.stream().map(name -> appendName(parentPath, name)).toList();
-    boolean lacksStatedField =
+    List<String> absentNames =
         ColumnNames.listStatedNames(options)
             .filter(stated -> parentPath.isEmpty() || hasPath(Stream.of(stated), parentPath))
-            .anyMatch(stated -> paths.stream().noneMatch(path -> hasPath(Stream.of(stated), path)));
-    if (lacksStatedField && !options.columns().isEmpty()) {
-      paths.stream().filter(path -> !isKnown(path)).forEach(omittedPaths::add);
+            .filter(stated -> paths.stream().noneMatch(path -> hasPath(Stream.of(stated), path)))
+            .toList();
+    if (!absentNames.isEmpty()) {
+      List<String> omittedPaths = paths.stream().filter(path -> !isKnown(path)).toList();
+      absentNames.forEach(absentName -> addOmittedPaths(absentName, omittedPaths));
     }
   }
 
-  private String resolveName(String parentPath, String name, List<String> usedNames) {
+  private void addOmittedPaths(String absentName, Collection<String> paths) {
+    if (!paths.isEmpty()) {
+      omittedPathsByAbsentName.computeIfAbsent(absentName, _ -> new TreeSet<>()).addAll(paths);
+    }
+  }
+
+  private String resolveName(Schema record, String parentPath, String name, List<String> usedNames) {
     String path = appendName(parentPath, name);
     List<String> equivalentPaths = listEquivalentPaths(path);
     List<String> knownPaths =
@@ -162,6 +176,12 @@ final class AvroFields {
       return name;
     }
     String otherName = otherPath.substring(path.length() - name.length());
+    // A record that has a field under its newer name does not need the former one.
+    if (record.getField(otherName) != null
+        && isRenamedTo(path, otherPath)
+        && !isRenamedTo(otherPath, path)) {
+      return name;
+    }
     if (usedNames.contains(otherName)) {
       throw new FencelineException(
           ErrorCode.SCHEMA_MISMATCH,
@@ -172,8 +192,20 @@ final class AvroFields {
     return otherName;
   }
 
+  /** Tells whether a chain of aliases leads from {@code formerPath} to {@code newerPath}. */
+  private boolean isRenamedTo(String formerPath, String newerPath) {
+    return Stream.iterate(pathsByAlias.get(formerPath), Objects::nonNull, pathsByAlias::get)
+        .limit(pathsByAlias.size())
+        .anyMatch(newerPath::equals);
+  }
+
   /** Refuses a field whose values the stored records have lost under another of its names. */
   private void checkOmittedPaths(String knownPath, List<String> equivalentPaths) {
+    List<String> omittedPaths =
+        omittedPathsByAbsentName.entrySet().stream()
+            .filter(entry -> hasPath(Stream.of(entry.getKey()), knownPath))
+            .flatMap(entry -> entry.getValue().stream())
+            .toList();
     for (String path : equivalentPaths) {
       if (omittedPaths.contains(path) && !isKnown(path)) {
         String columnName = getColumnName(knownPath);

@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  * @param lastRecords the last record read from each partition, only if the topic has no id
  * @param notes the first notes on stored records, such as that a field has another column's name
  * @param fieldAliases the path of the Avro field that declares each alias
- * @param omittedFields the Avro fields that were left out of records that lacked a selected one
+ * @param omittedFields by selected field, the Avro fields left out of records that lacked it
  * @param acceptedGapEnds the offset of each partition below which compaction does not stop the
  *     source
  * @param compaction null unless the topic is compacted, or was while it had unread offsets
@@ -49,7 +49,7 @@ record KafkaCheckpoint(
     Map<String, RecordFingerprint> lastRecords,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> fieldAliases,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> omittedFields,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Set<String>> omittedFields,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> acceptedGapEnds,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Compaction compaction) {
   private static final int FORMAT_VERSION = 2;
@@ -99,7 +99,9 @@ record KafkaCheckpoint(
         .removeIf(end -> end.getValue() <= offsets.getOrDefault(end.getKey(), 0L));
     acceptedGapEnds = sortEntries(pendingEnds);
     seenFields = sortNames(seenFields);
-    omittedFields = sortNames(omittedFields);
+    var omittedPaths = new TreeMap<>(sortEntries(omittedFields));
+    omittedPaths.replaceAll((_, paths) -> sortNames(paths));
+    omittedFields = sortEntries(omittedPaths);
   }
 
   static KafkaCheckpoint parseJson(@Nullable String json) {
@@ -114,7 +116,7 @@ record KafkaCheckpoint(
             Map.of(),
             List.of(),
             Map.of(),
-            Set.of(),
+            Map.of(),
             Map.of(),
             null)
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
@@ -252,7 +254,7 @@ record KafkaCheckpoint(
     return copyWith(copy -> copy.fieldAliases = aliases);
   }
 
-  KafkaCheckpoint withOmittedFields(Set<String> paths) {
+  KafkaCheckpoint withOmittedFields(Map<String, Set<String>> paths) {
     return copyWith(copy -> copy.omittedFields = paths);
   }
 
@@ -293,7 +295,7 @@ record KafkaCheckpoint(
     Map<String, RecordFingerprint> lastRecords = lastRecords();
     List<String> notes = notes();
     Map<String, String> fieldAliases = fieldAliases();
-    Set<String> omittedFields = omittedFields();
+    Map<String, Set<String>> omittedFields = omittedFields();
     Map<String, Long> acceptedGapEnds = acceptedGapEnds();
     @Nullable Compaction compaction = compaction();
   }

@@ -31,6 +31,7 @@ class AvroRecordTest {
   private static final String PRICE = "{'name':'price','type':'double'}";
   private static final String TRADE_PRICE =
       "{'name':'trade_price','type':'double','aliases':['price']}";
+  private static final String ALIASED_PRICE = "{'name':'price','type':'double','aliases':['px']}";
   private static final Schema PRICES = Schema.of(new Schema.Column("price", ColumnType.FLOAT64));
 
   @Test
@@ -114,6 +115,41 @@ class AvroRecordTest {
                     "{\"columns\":[\"price\",\"px\"],\"types\":{\"px\":\"float64\"}}")),
         List.of(TopicFixture.encodeRecord(renamed, 1, 2.0)));
     assertThat(topic.listValues("price")).containsExactly(null, 2.0);
+  }
+
+  @Test
+  void acceptsALateAliasOfAFieldThatAllStoredRecordsHave() throws IOException {
+    var topic = new TopicFixture("'columns':['price','venue']", PRICES);
+
+    sendBothPrices(topic).sendAvro(ALIASED_PRICE, List.of(2.0));
+
+    assertThat(topic.listValues("price")).containsExactly(1.0, 2.0);
+  }
+
+  @Test
+  void prefersTheSelectedNameToItsAliasInARecordWithBoth() throws IOException {
+    var topic = new TopicFixture("'columns':['price']", PRICES);
+
+    sendBothPrices(topic.sendAvro(ALIASED_PRICE, List.of(2.0)));
+
+    assertThat(topic.listValues("price")).containsExactly(2.0, 1.0);
+  }
+
+  @Test
+  void refusesTwoFormerNamesOfTheSelectedFieldInOneRecord() throws IOException {
+    var topic =
+        new TopicFixture("'columns':['last']", Schema.of())
+            .sendAvro("{'name':'last','type':'double','aliases':['px','price']}", List.of(2.0));
+
+    assertThatThrownBy(() -> sendBothPrices(topic))
+        .hasMessageContaining("'price' continues 'last'");
+  }
+
+  private static TopicFixture sendBothPrices(TopicFixture topic) throws IOException {
+    String fields = "{'name':'px','type':'double'}," + PRICE;
+    return topic.sendValues(
+        topic.createSource().withAvroSchema(TopicFixture.createSchema(fields)),
+        List.of(TopicFixture.encodeRecord(fields, 1, 9.0, 1.0)));
   }
 
   @Test
