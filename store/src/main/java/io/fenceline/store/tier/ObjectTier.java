@@ -108,7 +108,11 @@ public final class ObjectTier implements AutoCloseable {
       try {
         ConditionalWrites.checkConditions(bucket, key, key);
       } finally {
-        bucket.deleteObject(key);
+        try {
+          bucket.deleteObject(key);
+        } catch (FencelineException _) {
+          // Credentials need no right to delete, and this error must not replace the refusal.
+        }
       }
     } catch (FencelineException e) {
       // A bucket that takes no write, as at its quota, must still serve a restored cluster.

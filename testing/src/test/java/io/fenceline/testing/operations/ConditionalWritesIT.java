@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** A server that ignores a condition of a {@code PUT} fences no writer, and so is refused. */
@@ -39,10 +39,10 @@ class ConditionalWritesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"If-Match", "If-None-Match"})
-  void refusesABucketThatIgnoresACondition(String ignoredHeader) throws IOException {
+  @CsvSource({"If-Match, true", "If-None-Match, true", "If-Match, false"})
+  void refusesABucketThatIgnoresACondition(String ignoredHeader, boolean allowsDelete) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> serveRequest(exchange, ignoredHeader));
+    server.createContext("/", exchange -> serveRequest(exchange, ignoredHeader, allowsDelete));
     server.start();
     String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
     Path keys = cluster.writeFile("keys", "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b\n");
@@ -56,7 +56,7 @@ class ConditionalWritesIT {
               "--object-store=s3://bucket/tier",
               "--s3-endpoint=" + endpoint,
               "--s3-credentials=" + keys);
-      assertThat(objects).isEmpty();
+      assertThat(objects).hasSize(allowsDelete ? 0 : 1);
       CliResult backup =
           cluster.runCli(
               "cluster",
@@ -78,7 +78,7 @@ class ConditionalWritesIT {
   }
 
   /** Lists no key. */
-  private void serveRequest(HttpExchange exchange, String ignoredHeader) throws IOException {
+  private void serveRequest(HttpExchange exchange, String ignoredHeader, boolean allowsDelete) throws IOException {
     String key = exchange.getRequestURI().getPath();
     byte[] body = exchange.getRequestBody().readAllBytes();
     byte[] stored = objects.get(key);
@@ -87,7 +87,9 @@ class ConditionalWritesIT {
     boolean mustBeAbsent =
         !ignoredHeader.equals("If-None-Match")
             && exchange.getRequestHeaders().containsKey("If-None-Match");
-    if (exchange.getRequestMethod().equals("DELETE")) {
+    if (exchange.getRequestMethod().equals("DELETE") && !allowsDelete) {
+      sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+    } else if (exchange.getRequestMethod().equals("DELETE")) {
       objects.remove(key);
       sendResponse(exchange, 200, "");
     } else if (exchange.getRequestMethod().equals("PUT")) {
