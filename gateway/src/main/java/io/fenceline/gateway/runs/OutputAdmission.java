@@ -85,9 +85,7 @@ final class OutputAdmission {
               .formatted(cause, ByteSizes.format(freeByteCount)));
     }
     if (!isUnbounded && quota.maxStoredBytes() != null) {
-      specs.stream()
-          .filter(spec -> spec.retentionNanos() == null && !spec.isPreview())
-          .forEach(spec -> pins.admitWindows(spec.flow().flowId(), spec.windows(), user));
+      specs.stream().filter(spec -> !spec.isPreview()).forEach(spec -> pins.admitRerun(spec, user));
     }
   }
 

@@ -16,6 +16,7 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,8 +35,12 @@ public final class PinAdmission {
   /** After this, an entry whose windows are not pinned belongs to a request that has failed. */
   private static final long MAX_REQUEST_NANOS = Times.MINUTE;
 
-  /** A pin whose windows may not be stored yet, and so are missing from the owner's usage. */
-  private record PendingPin(RunOutput output, long time) {}
+  /**
+   * A pin whose windows may not be stored yet, and so are missing from the owner's usage.
+   *
+   * @param retainingRunId the run that keeps the windows until it expires. Null if they are pinned
+   */
+  private record PendingPin(RunOutput output, long time, @Nullable RunId retainingRunId) {}
 
   private final ClusterClients cluster;
   private final FlowClient flows;
@@ -50,8 +55,15 @@ public final class PinAdmission {
   /** Fails with {@code QUOTA_EXCEEDED} unless the owner of {@code run} can keep its windows. */
   void admitRun(RunStatus run) {
     if (run.expireTime() != null) {
-      admitOutput(run.owner(), RunOutput.of(run));
+      admitOutput(run.owner(), RunOutput.of(run), null);
     }
+  }
+
+  /** Admits the evicted windows that {@code spec} keeps for longer than a read would. */
+  void admitRerun(RunSpec spec, String user) {
+    boolean isPinning = spec.retentionNanos() == null;
+    admitWindows(
+        spec.flow().flowId(), spec.windows(), isPinning ? user : null, isPinning ? null : spec);
   }
 
   /**
@@ -62,14 +74,26 @@ public final class PinAdmission {
    */
   public void admitWindows(
       ContentHash flowId, WindowRange windows, @Nullable String restoringUser) {
+    admitWindows(flowId, windows, restoringUser, null);
+  }
+
+  private void admitWindows(
+      ContentHash flowId,
+      WindowRange windows,
+      @Nullable String restoringUser,
+      @Nullable RunSpec retainingRun) {
     if (windows.isEmpty() || !flows.getFlowState(flowId, windows).canExpire()) {
       return;
     }
     Map<RunId, RunStatus> sourceRuns = new HashMap<>();
+    Map<RunId, Boolean> extensionsBySourceId = new HashMap<>();
     Map<String, RunOutput> outputsByOwner = new TreeMap<>();
     for (Publication publication : cluster.gate().streamPublications(flowId, windows).toList()) {
       Publication.Eviction eviction = publication.eviction();
-      if (eviction == null) {
+      if (eviction == null
+          || (retainingRun != null
+              && !extensionsBySourceId.computeIfAbsent(
+                  eviction.sourceRunId(), runId -> hasLongerRetention(retainingRun, runId)))) {
         continue;
       }
       RunStatus source = sourceRuns.computeIfAbsent(eviction.sourceRunId(), cluster.gate()::getRun);
@@ -81,19 +105,30 @@ public final class PinAdmission {
     }
     outputsByOwner.forEach((owner, output) -> {
       if (canExpire(output)) {
-        admitOutput(owner, output);
+        admitOutput(owner, output, retainingRun == null ? null : retainingRun.runId());
       }
     });
   }
 
-  private void admitOutput(String owner, RunOutput output) {
+  private boolean hasLongerRetention(RunSpec spec, RunId sourceRunId) {
+    Long sourceNanos = cluster.gate().getRunSpec(sourceRunId).retentionNanos();
+    return requireNonNullElse(spec.retentionNanos(), Long.MAX_VALUE)
+        > requireNonNullElse(sourceNanos, Long.MAX_VALUE);
+  }
+
+  private void admitOutput(String owner, RunOutput output, @Nullable RunId retainingRunId) {
     Quota quota = usage.getQuota(owner);
     if (quota.maxStoredBytes() == null) {
       return;
     }
     // Of two concurrent pins, at least one sees the other's entry.
-    String key = owner + "/" + output.flowId() + "/" + output.windows();
-    var pending = new PendingPin(output, cluster.getWallNanos());
+    String key =
+        owner
+            + "/"
+            + (retainingRunId == null ? output.flowId() : retainingRunId.text())
+            + "/"
+            + output.windows();
+    var pending = new PendingPin(output, cluster.getWallNanos(), retainingRunId);
     VersionedRecords.compareAndSet(
         cluster.catalog(), PENDING_PINS, key, pending, RegistryEntry.ANY_VERSION);
     try {
@@ -135,13 +170,24 @@ public final class PinAdmission {
       PendingPin pending = VersionedRecords.decode(entry.value(), PendingPin.class);
       boolean isRecent = cluster.getWallNanos() - pending.time() < MAX_REQUEST_NANOS;
       RunOutput output = pending.output();
-      if ((isRecent || !canExpire(output)) && estimateEvictedBytes(output) > 0) {
+      if ((isRecent || !canExpire(output) || isRetained(pending))
+          && estimateEvictedBytes(output) > 0) {
         outputs.add(output);
       } else {
         cluster.catalog().call(new CatalogCommand.DeleteEntry(PENDING_PINS, entry.key()));
       }
     }
     return outputs;
+  }
+
+  private boolean isRetained(PendingPin pending) {
+    RunId runId = pending.retainingRunId();
+    return runId != null
+        && flows
+            .findRun(runId)
+            .filter(run ->
+                requireNonNullElse(run.expireTime(), Long.MAX_VALUE) > cluster.getWallNanos())
+            .isPresent();
   }
 
   private double estimateEvictedBytes(RunOutput output) {

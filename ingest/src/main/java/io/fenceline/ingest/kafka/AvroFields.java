@@ -159,7 +159,8 @@ final class AvroFields {
     }
   }
 
-  private String resolveName(Schema record, String parentPath, String name, List<String> usedNames) {
+  private String resolveName(
+      Schema record, String parentPath, String name, List<String> usedNames) {
     String path = appendName(parentPath, name);
     List<String> equivalentPaths = listEquivalentPaths(path);
     List<String> knownPaths =

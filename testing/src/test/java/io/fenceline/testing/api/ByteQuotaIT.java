@@ -150,6 +150,20 @@ class ByteQuotaIT {
   }
 
   @Test
+  void refusesARerunWhoseLongerRetentionWouldExceedTheQuota() {
+    Path user = addUser("retainer", 120_000);
+    publishAndEvict(user, "first", 41);
+    String runId = publishAndEvict(user, "second", 42);
+    Path flow = writeFlow("second", 42);
+    runCliAs(user, "run", writeFlow("first", 41), "--retain=3650d").requireOutput();
+
+    assertFailure(runCliAs(user, "run", flow, "--retain=3650d"), 1, "QUOTA_EXCEEDED");
+    runCliAs(user, "results", "get", runId).requireOutput();
+    assertFailure(runCliAs(user, "run", flow, "--retain=3650d"), 1, "QUOTA_EXCEEDED");
+    runCliAs(user, "run", flow, "--retain=1s").requireOutput();
+  }
+
+  @Test
   void chargesEvictedRowsToTheUserWhoseFlowKeepsThem() {
     Path owner = addUser("bob", 120_000);
     Path reader = addUser("carol", 120_000);

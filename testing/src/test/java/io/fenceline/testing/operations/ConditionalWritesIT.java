@@ -40,7 +40,8 @@ class ConditionalWritesIT {
 
   @ParameterizedTest
   @CsvSource({"If-Match, true", "If-None-Match, true", "If-Match, false"})
-  void refusesABucketThatIgnoresACondition(String ignoredHeader, boolean allowsDelete) throws IOException {
+  void refusesABucketThatIgnoresACondition(String ignoredHeader, boolean allowsDelete)
+      throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", exchange -> serveRequest(exchange, ignoredHeader, allowsDelete));
     server.start();
@@ -78,7 +79,8 @@ class ConditionalWritesIT {
   }
 
   /** Lists no key. */
-  private void serveRequest(HttpExchange exchange, String ignoredHeader, boolean allowsDelete) throws IOException {
+  private void serveRequest(HttpExchange exchange, String ignoredHeader, boolean allowsDelete)
+      throws IOException {
     String key = exchange.getRequestURI().getPath();
     byte[] body = exchange.getRequestBody().readAllBytes();
     byte[] stored = objects.get(key);
