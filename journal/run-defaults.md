@@ -18,3 +18,15 @@ A daily flow without a delay published no rows, and one stray record started a r
 The first version read the sample at the first submission. A fault test that submits while all stores are paused then failed, and the first run paid for the reads. The gateway that seals now prepares the summary.
 
 A feed of one record that arrived 39 ms after its 100 ms bar was refused for "most records". Live datasets of under 1,000 rows are now spared.
+
+## What the checks cost
+
+A temporary timer around the checks that sample data gave these milliseconds for a run of 60 windows over 2,500 days of 1,000 keys, on 4 shared cores. Each median is of 150 submissions, after 50 others.
+
+| flow | first submission | same range again | a new range each time |
+|---|---|---|---|
+| with `delay 5m` | 7 | 0.3 | 0.6 |
+| without a delay | 57, in a new gateway | 1.0 | 10.6 |
+| without a delay, adjusted for splits | 35 | 1.0 | 9.0 |
+
+A flow without a delay samples each new short range, as it did before the checks of a stated delay and of splits existed. The delay histograms would spare that read, as they do with a delay, but the note on a single late key would be lost.
