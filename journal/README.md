@@ -25,6 +25,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Revisions as lists of cells, and what limits the evaluator](flat-revisions.md)
 - [Scalar kernels for a JVM without C2](scalar-kernels.md)
 - [Threads inside a task](task-threads.md)
+- [Slices for spare cores, and what is left in the row graph](spare-core-slices.md)
 - [What a task spends beside its arithmetic](task-overheads.md)
 - [The slowest operators](slow-operators.md). *Partly superseded by [vector-kernels](vector-kernels.md).*
 - [A sweep's runs in one column](joint-sweeps.md)
@@ -117,6 +118,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Why short runs waited beside idle cores](host-core-count.md)
 - [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
 - [Hedging instead of revoking, and shares by recent use](hedging-and-fair-shares.md). *Partly superseded by [special-cases](special-cases.md).*
+- [Streams after several failures, and the recovery after the burst](stream-failover.md)
 - [Revoking a failed worker's leases, and no healthy one's](failure-detection.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
 - [Which special cases earn their place](special-cases.md)
 - [Outages that end by themselves](outages.md)
@@ -152,6 +154,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One declaration for each endpoint, and streams that cannot pass for complete](http-api.md)
 - [Result downloads and submission latency](result-downloads.md)
 - [One disk write before a run starts](submission-path.md)
+- [The rate of small runs](small-runs.md)
 - [Evaluating before the lease](early-start.md)
 - [Selecting outputs and the newest window](result-selection.md)
 - [Parquet URLs, and the speed of a dataset's view](parquet-urls.md)
@@ -162,6 +165,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Measurements
 
+- [Where the system breaks](knees.md)
 - [The desk's tail on 32 vCPUs](desk-tail.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Figures of earlier releases](earlier-figures.md)
