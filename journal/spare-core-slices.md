@@ -23,7 +23,7 @@ A shorter slice has fewer keys in its universe and a smaller state, which pays f
 |---|---|
 | A lower weight of the CPU time in `TaskSizer` | Not built. It would also apply on a saturated host, where it only adds work |
 | Lower thresholds in `SliceSplitter` | Not built. It decides after a slice's warm-up, so the new thread's warm-up comes on top of that |
-| **The worker adds slices before it starts, for the cores that other short runs and other processes leave** | Chosen. Each task takes its part of the run's windows of those cores, so the run's first task leaves some to its second |
+| **The worker adds slices before it starts, for the cores that other short runs and other processes leave** | Built in b3ea56bd, and [removed](#with-and-without-further-slices). Each task takes its part of the run's windows of those cores, so the run's first task leaves some to its second |
 
 The plan estimates a slice's set-up at about half of its measured time, so a further slice must compute for three times that estimate. With 1.5, a one-year run would have had slices of 25 windows.
 
@@ -78,7 +78,18 @@ and changes to the scheduler. It lacks the release of cores at commits.
 | workers: cores; GB with their host cache | 11.7; 41 | 11.8; 47 | 49 GB | 46 GB |
 
 **The interactive p99 did not improve.** Evaluation fell by only 5 to 11%, and the waits for cores and memory rose. Further slices may cause both: the host's 32 vCPUs share cores, and each slice reserves a state. That was not traced.
-A trial with `MAX_SLICE_FACTOR` at 1 would decide whether they should stay.
+
+## With and without further slices
+
+2137f8fb alternated with a copy that took no further slices, in trials of 80 s without checks. Only seed 862 had no steal on both sides. Each cell has the build with further slices first.
+
+| seed | steal, % | interactive p50, s | p99 | mean evaluation, cores and inputs, ms | the same of the slowest 5% |
+|---|---|---|---|---|---|
+| 861 | 0; 2.4 | 0.16; 0.22 | 0.61; 0.92 | 95; 148 | 250; 487 |
+| 862 | 0; 0 | 0.21; 0.18 | 0.60; 0.69 | 95; 98 | 241; 306 |
+| 863 | 5.0; 0.6 | 0.27; 0.22 | 4.4; 1.5 | 260; 138 | over 1,979; 636 |
+
+In the comparable pair, the mean gained 3 ms and the slowest twelve runs 65, which is within the spread of equal builds. The slices were removed, because that shows no gain.
 
 ## What is left
 

@@ -16,24 +16,7 @@ public final class WindowSlices {
   /** An estimated gain below this is not worth the further warm-ups. */
   private static final double MIN_GAIN = 1.05;
 
-  /**
-   * A slice for a spare core computes this many times as long as its estimated set-up, which is
-   * about half of the real one.
-   */
-  private static final double MIN_SETUP_RATIO = 3;
-
-  /** A shorter slice gains little beside the staging of its own part. */
-  private static final long MIN_SLICE_NANOS = 10_000_000;
-
   private WindowSlices() {}
-
-  /** Returns the most slices that are worth a core which is otherwise spare. It can be 0. */
-  public static int countUsefulSlices(Plan plan, int keyCount, long windowCount) {
-    return (int)
-        ((double) windowCount
-            * plan.estimateWindowCost(keyCount)
-            / Math.max(MIN_SLICE_NANOS, MIN_SETUP_RATIO * estimateSetupNanos(plan, keyCount)));
-  }
 
   /** Returns {@code count} ranges of about equal length, or one for each window if that is less. */
   public static List<WindowRange> divideEvenly(WindowRange windows, long count) {

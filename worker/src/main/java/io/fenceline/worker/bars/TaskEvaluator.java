@@ -35,9 +35,6 @@ public final class TaskEvaluator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskEvaluator.class);
   private static final long MAX_UNRESERVED_STRING_BYTE_COUNT = 4 << 20;
 
-  /** Spare cores multiply the slices that the scheduler has chosen by at most this. */
-  private static final int MAX_SLICE_FACTOR = 3;
-
   private final TaskContext task;
   private final BlockService service;
   private final IntFunction<CoreJobs> jobsOpener;
@@ -171,7 +168,9 @@ public final class TaskEvaluator implements AutoCloseable {
     long windowCount = windows.getWindowCount();
     long stateByteCount = rowPlan.estimateMemoryBytes(keyCount);
     long resultByteCount = rowPlan.estimateResultBytes(keyCount) * windowCount;
-    int sliceCount = chooseSliceCount(staged, keyCount, windows);
+    // A prefix gets its part of the task's slices, so that they keep their length.
+    double remainingCount = task.getOutput().getLastWindow() + 1.0 - windows.start();
+    int sliceCount = (int) Math.ceil(task.getSliceCount() * (windowCount / remainingCount));
     int threadCount = staged.hasStages() ? task.getThreadCount() : sliceCount;
     long maxByteCount = task.getAffordableByteCount();
     while (true) {
@@ -194,24 +193,6 @@ public final class TaskEvaluator implements AutoCloseable {
       }
       sliceCount = Math.max(1, sliceCount - 1);
     }
-  }
-
-  /** The scheduler knows no host's load, so a short run gets further slices for spare cores. */
-  private int chooseSliceCount(StagedPlan staged, int keyCount, WindowRange windows) {
-    long windowCount = windows.getWindowCount();
-    // A prefix gets its part of the task's slices, so that they keep their length.
-    double remainingCount = task.getOutput().getLastWindow() + 1.0 - windows.start();
-    int sliceCount = (int) Math.ceil(task.getSliceCount() * (windowCount / remainingCount));
-    // A single slice can continue with the next prefix.
-    if (staged.hasStages() || sliceCount == 1) {
-      return sliceCount;
-    }
-    int maxCount =
-        Math.min(
-            WindowSlices.countUsefulSlices(staged.getRowPlan(), keyCount, windowCount),
-            jobs.computeShortThreadLimit(
-                remainingCount / task.getRun().windows().getWindowCount()));
-    return Math.clamp(maxCount, sliceCount, MAX_SLICE_FACTOR * sliceCount);
   }
 
   private final class SliceSource implements SliceRunner.Source {

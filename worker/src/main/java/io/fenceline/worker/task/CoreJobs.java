@@ -76,11 +76,6 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
     return cores.hasSpareCore(owner.use.get());
   }
 
-  /** Returns {@link CorePool#computeShortThreadLimit}, or 0 unless the owner is a short run. */
-  public int computeShortThreadLimit(double runFraction) {
-    return owner.use.get().isShort() ? cores.computeShortThreadLimit(runFraction) : 0;
-  }
-
   /** Runs {@code first} on this thread, and {@code second} on one beyond the thread count. */
   public void runWithExtraThread(Runnable first, Runnable second) {
     runJobs(2, index -> (index == 0 ? first : second).run(), new Semaphore(1));

@@ -223,18 +223,6 @@ public final class CorePool {
         && threadCount < host.computeThreadLimit(TARGET_IDLE_FRACTION);
   }
 
-  /**
-   * Returns the most threads of a short task that is about to start with {@code runFraction} of its
-   * run's windows. The run's tasks can thus share the cores that no other short run has.
-   */
-  synchronized int computeShortThreadLimit(double runFraction) {
-    long nowNanos = clock.getAsLong();
-    measureLoad(nowNanos);
-    int limit = host.computeThreadLimit(TARGET_IDLE_FRACTION);
-    int threadCount = shortCount + host.readPeerLoad(HostCores.NO_WAITER, nowNanos).shortCount();
-    return Math.min(limit - threadCount, (int) Math.round(runFraction * limit));
-  }
-
   /** Returns a count that grows while any thread of a long run gets a core. */
   public synchronized long getGrantCount() {
     return grantCount;

@@ -90,19 +90,6 @@ class CorePoolTest {
   }
 
   @Test
-  void tasksOfAShortRunShareTheCoresThatOtherShortRunsLeave() {
-    acquirePermits(peer, Use.LONG, 7);
-    assertThat(pool.computeShortThreadLimit(1)).isEqualTo(7);
-    assertThat(pool.computeShortThreadLimit(0.4)).isEqualTo(3);
-
-    acquirePermits(peer, Use.SHORT, 3);
-    assertThat(pool.computeShortThreadLimit(0.4)).isEqualTo(3);
-
-    acquirePermits(pool, Use.SHORT, 3);
-    assertThat(pool.computeShortThreadLimit(0.4)).isEqualTo(1);
-  }
-
-  @Test
   void pausedWorkerHoldsNoCore() {
     acquirePermits(peer, Use.SHORT, 7);
     acquirePermit(Use.LONG);
