@@ -230,3 +230,60 @@ The median machine's steal was 10%, and that of the interactive clients' machine
 
 No trial has had a store that loses its unsynced writes under the desk's load on 1,000 nodes, and the fixes of 0.7.0 have not run at that size. One machine cannot show what the shorter [submission path](submission-path.md) gains over real links, nor
 whether 5 coordinators on their own hosts now finish 180,000 whole runs a minute beside 3,000 leases. The smallest cluster that holds 3 billion records in three copies and 1,000 processes is that of trial 5.
+
+### The desk
+
+The build was aaa25717, with the seed 841, 90 s of warm-up and 300 s of load. Five machines ran the classes. The 1,009 nodes started in 40 to 52 s, and 3.009 billion minute bars were imported in 135 s. The median machine's steal was 10%, the greatest 55%, and that of the interactive clients' machine 2%.
+
+Besides the desk's faults, one host lost its power at second 239, with the unsynced writes of both its coordinator and its store. That disk holds only 8 GB. So its store was wiped before the warm-up, and joined empty 30 s before the loss, while it received repairs and new writes.
+The wipe added repair traffic to the trial. No run or stream failed.
+
+| class | limit, s | p50; p99 | trial 5 | half of the tasks had ended; 90%; the last | largest parts of the mean path, ms |
+|---|---|---|---|---|---|
+| interactive | 0.07 | 0.65; 3.4 | 0.92; 3.3 | 0.26; 0.33; 0.33 | download 340, staging 123, submission 117, evaluation 70, inputs 60 |
+| its slowest 1% | | | | | download 2,911, submission 385, reply 191, staging 181, lost 175 |
+| the same until publication | | 0.40; 1.5 | 0.39; 2.0 | | |
+| sweep | 0.11 | 17; 17 | 7.1; 12.8 | 9.4; 10.4; 10.8 | inputs 10,215, download 4,140, submission 1,522 |
+| risk | 0.63 | 3.0; 7.3 | 3.3; 10.9 | 0.62; 1.05; 1.17 | download 1,943, staging 374, inputs 252, evaluation 225 |
+| minute | 0.37 | 3.6; 11.7 | 4.5; 15.3 | 2.6; 2.7; 2.7 | inputs 2,208, download 618, submission 499 |
+| large | 0.82 | 16; 32 | 18; 30 | 10.3; 16.2; 16.2 | evaluation 7,378, inputs 5,922, download 1,447, cores 1,157 |
+| live window | 0.02 | 0.20; 0.83 | 0.23; 0.90 | | inputs 121, staging 55, commit 22, queue 21 |
+
+| over the 300 s | median machine | 90% | greatest |
+|---|---:|---:|---:|
+| computing, % of the cores | 11.9 | 19.5 | 21.3 |
+| in the kernel, mostly for the network | 11.0 | 15.6 | 17.9 |
+| waiting for the disk | 0.2 | 1.6 | 1.9 |
+| stolen | 10.3 | 23.1 | 55.3 |
+| idle | 64.0 | 78.1 | 82.1 |
+| sent; received, MB/s | 52; 45 | 70; 81 | 91; 116 |
+
+The workers used 33 cores, the stores 6.9, the coordinators 3.5 and the gateways 2.9. The number of workers that had work was not read; each host activates one of its 30.
+
+**Why the last were last.** Two thirds of the slowest 1%'s wait is the download, and the three slowest runs spent 4.0 to 5.4 s in it. It passes a store, a gateway and the clients' link, and no trace says which of them was slow. Submissions gained as
+[predicted](submission-path.md): 117 ms instead of 161, and 499 instead of 1,084 for a minute run. Sweeps waited four times as long for their inputs, which was not traced.
+
+**Faults.** In the 20 s around the loss of power, the worst window took 0.71 s. The worst of the whole trial took 9.6 s, just after the empty store had joined; it was not traced. Others took 3.1 s after the scheduler's leader was killed, and 2.9 s in the burst.
+
+**Checks: 11 of 12 passed, within 2 minutes.** One interactive run differed from the reference by 4 in a million. Its flow ranks a mean of ranks, and such means are often equal but for rounding. The difference repeats exactly on one machine without faults, at e7443157.
+The means themselves agree, and so does the whole flow once they are rounded to nine digits. So the two evaluators break those ties differently, and the check is too strict for such flows. The run's 252 windows also passed `results verify`.
+
+### Commits
+
+`CommitRateBenchmark --phases 25=10,125=15,375=15,625=20,780=80` ran on four clients beside 3,100 streams, after the desk, when the disks were 85% full. Two hosts were paused for 25 s. **Both attempts were worse than trial 5.** No run had failed when they were stopped, which was before their checks of values.
+
+| attempt | coordinators | all commits a minute, in the steps from 125 | whole runs a minute | lag p50; greatest | slowest acknowledgement of the feed |
+|---|---|---|---|---|---|
+| first | 5; the catalog's leader had 53% of steal | 201,000 to 241,000 | about 20,000 in the step of 375; 96,000 once the streams and that coordinator had stopped | 3.2; 51 s | 80 s |
+| second | 4, with 4 to 13% of steal | 231,000 to 327,000 | 82,000 in the best minute, in which the streams were stalled | 13 s; 11% of the windows had not arrived 60 s after the load | 120 s |
+
+In the first attempt, four of five checks of streams passed. The fifth's batch run was [refused](bugs/bug-short-delay-drops-late-keys-without-note.md), which has since been fixed. The second was stopped before its checks.
+
+**What stands in the way.** The scheduler is no longer the limit: a run waited 4 to 38 ms in its queue. It spent 390 to 1,150 ms in its submission and up to 530 in staging, although a store's write took 4 ms.
+
+- In two gateways' thread dumps, 739 and 1,569 requests waited for the refresh of the users' tokens, and most others for another read of the catalog. One lock serializes those reads, the heartbeats of 1,000 nodes and the log's entries, and reads run on the thread that receives a follower's reply.
+  Twelve dumps of the leader showed no dominant holder of that lock. Its host was 25% idle.
+- Staging waits for three stores, and a tenth of the hosts had over a third of their CPU time stolen. Nothing steers a write away from a slow host.
+- A feed's batch took 0.7 to 1.1 s instead of 0.1, mostly in staging and in waiting for its predecessor, so [the feed fell behind](bugs/bug-small-runs-starve-feed.md).
+
+Whether the machines, the full disks or a change since trial 5 made it worse is not known. The next trial should run these builds in turn on a new cluster, with a profiler on the catalog's leader.
