@@ -29,7 +29,7 @@ machine with at most 0.2% of steal. The benchmark was that of f3488d56 for both.
 | `--streams 2000` | 831 | 0.31; 0.29 | 1.4; 4.4 | 0.90; 1.05 | 26; 19 | 6; 7 of 414 | 67; 57 | 26; 25 | 10 of 10; 12 of 12 |
 | `--feed-rate 450000` | 833 | 0.47; 0.29 | 2.1; 2.4 | 0.73; 0.32 | 47; 33 | 15; 0 of 414 | 54; 46 | 10; 25 | 10 of 10; **11 of 12** |
 
-No stream failed. A class without a finished run has no check. The twelfth check of the last row was not a wrong value: the gateway refused its batch run, because the overloaded feed had made most records late.
+No stream failed. A class without a finished run has no check. The twelfth check of the last row was not a wrong value: the gateway [refused](bugs/bug-later-records-refuse-published-definition.md) its batch run, because the overloaded feed had made most records late.
 
 - **Runs: the disk.** Twice and three times the rate both wrote 550 to 580 MB/s, which is this disk's slow mode. Three copies share it. At twice the rate, `fsync` was 99 of a typical run's 359 ms, and 365 of the slowest 5%'s 1,129. Large runs got nothing.
 - **Streams: cores and pauses.** The slowest 5% of the runs waited 663 ms for cores and 431 in pauses. No large run ended, although a quarter of the host was idle. That was not traced.

@@ -214,7 +214,7 @@ The median machine's steal was 10%, and that of the interactive clients' machine
 - **Bytes.** The workers downloaded 350 GB of segments instead of 671, and fetched 569,000 blocks instead of 520,000. But the hosts still sent 57 MB/s each. The disks were 89% full, so the disk caches ended with 7 GB in all, and had 94 GB at the start.
 - **Not explained.** A minute run waited twice as long for its inputs. The first windows took 25 s at p50 instead of 1.0; these streams followed two earlier feeds and their gaps. The worst window, of 3.7 s, and three of the slowest six runs came as a paused worker resumed.
 
-## What is left
+## What trial 5 left
 
 1. **Whole runs.** Find what holds them to 2,000 a second, and keep their small writes from delaying the streams' staging.
 2. **Downloads** are half of an interactive run. Key codes as a bitmap and the stored 7-byte floats would send about a quarter less. All 300 analysts share one machine's link here.
@@ -277,13 +277,13 @@ The means themselves agree, and so does the whole flow once they are rounded to 
 | first | 5; the catalog's leader had 53% of steal | 201,000 to 241,000 | about 20,000 in the step of 375; 96,000 once the streams and that coordinator had stopped | 3.2; 51 s | 80 s |
 | second | 4, with 4 to 13% of steal | 231,000 to 327,000 | 82,000 in the best minute, in which the streams were stalled | 13 s; 11% of the windows had not arrived 60 s after the load | 120 s |
 
-In the first attempt, four of five checks of streams passed. The fifth's batch run was [refused](bugs/bug-short-delay-drops-late-keys-without-note.md), which has since been fixed. The second was stopped before its checks.
+In the first attempt, four of five checks of streams passed. The fifth's batch run was [refused](bugs/bug-later-records-refuse-published-definition.md), which has since been fixed. The second was stopped before its checks.
 
 **What stands in the way.** The scheduler is no longer the limit: a run waited 4 to 38 ms in its queue. It spent 390 to 1,150 ms in its submission and up to 530 in staging, although a store's write took 4 ms.
 
 - In two gateways' thread dumps, 739 and 1,569 requests waited for the refresh of the users' tokens, and most others for another read of the catalog. One lock serializes those reads, the heartbeats of 1,000 nodes and the log's entries, and reads run on the thread that receives a follower's reply.
   Twelve dumps of the leader showed no dominant holder of that lock. Its host was 25% idle.
 - Staging waits for three stores, and a tenth of the hosts had over a third of their CPU time stolen. Nothing steers a write away from a slow host.
-- A feed's batch took 0.7 to 1.1 s instead of 0.1, mostly in staging and in waiting for its predecessor, so [the feed fell behind](bugs/bug-small-runs-starve-feed.md).
+- A feed's batch took 0.7 to 1.1 s instead of 0.1, mostly in staging and in reads of the catalog, so [the feed fell behind](bugs/bug-small-runs-starve-feed.md).
 
 Whether the machines, the full disks or a change since trial 5 made it worse is not known. The next trial should run these builds in turn on a new cluster, with a profiler on the catalog's leader.
