@@ -29,6 +29,12 @@ public final class MemoryBudget {
   /** Up to this usage, a user's first download starts. It exceeds each share. */
   private static final int FIRST_DOWNLOAD_PERCENT = 70;
 
+  /** A download's window above this size counts toward the share of large windows. */
+  private static final int SMALL_WINDOW_PERCENT = 1;
+
+  /** The share of all downloads' large windows, below {@link #FIRST_DOWNLOAD_PERCENT}. */
+  private static final int LARGE_WINDOW_SHARE_PERCENT = 50;
+
   /** The share of all users' subscriptions together. */
   private static final int SUBSCRIPTION_SHARE_PERCENT = 60;
 
@@ -59,6 +65,7 @@ public final class MemoryBudget {
   private final @Nullable MemoryBudget parent;
   private final boolean isSubscriptionShare;
   private long usedByteCount;
+  private long largeWindowByteCount;
 
   /** In the root, the sum of all subscription shares. */
   private long subscriptionByteCount;
@@ -193,6 +200,43 @@ public final class MemoryBudget {
     downloadBytesByUser.computeIfPresent(
         user, (_, held) -> held == byteCount ? null : held - byteCount);
     releaseBytes(byteCount);
+  }
+
+  /**
+   * Grows a download's window reservation from {@code heldByteCount} to {@code byteCount}, if
+   * {@code freeByteCount} more would fit as well. Unless it is the only large one, a large window
+   * leaves as much of their share free as it adds, so that smaller windows still fit.
+   */
+  synchronized boolean tryGrowWindowBytes(long heldByteCount, long byteCount, long freeByteCount) {
+    long addedByteCount = byteCount - heldByteCount;
+    long otherByteCount = largeWindowByteCount - countLargeBytes(heldByteCount);
+    boolean exceedsShare =
+        countLargeBytes(byteCount) > 0
+            && otherByteCount > 0
+            && otherByteCount + byteCount + addedByteCount
+                > capacity / 100 * LARGE_WINDOW_SHARE_PERCENT;
+    if (exceedsShare || !tryAcquireBytes(addedByteCount + freeByteCount, Priority.REQUEST)) {
+      return false;
+    }
+    if (freeByteCount > 0) {
+      releaseBytes(freeByteCount);
+    }
+    largeWindowByteCount = otherByteCount + countLargeBytes(byteCount);
+    return true;
+  }
+
+  /** As {@link #tryGrowWindowBytes}, but waits as {@link #acquireBytes} does. */
+  void growWindowBytes(long heldByteCount, long byteCount, long freeByteCount) {
+    awaitCondition(() -> tryGrowWindowBytes(heldByteCount, byteCount, freeByteCount));
+  }
+
+  synchronized void releaseWindowBytes(long byteCount) {
+    largeWindowByteCount -= countLargeBytes(byteCount);
+    releaseBytes(byteCount);
+  }
+
+  private long countLargeBytes(long windowByteCount) {
+    return windowByteCount > capacity / 100 * SMALL_WINDOW_PERCENT ? windowByteCount : 0;
   }
 
   static FencelineException createOverloadError() {

@@ -19,6 +19,7 @@ public final class RequestMemory implements AutoCloseable {
   private long downloadByteCount;
   private long otherByteCount;
   private long reusableByteCount;
+  private long windowByteCount;
 
   RequestMemory(MemoryBudget budget, String user) {
     this.budget = budget;
@@ -44,25 +45,22 @@ public final class RequestMemory implements AutoCloseable {
     }
   }
 
-  /** As {@link #reserveAtLeast}, but returns false instead of waiting. */
+  /** Makes the reservation for a download's window this large, or returns false at once. */
   public boolean tryReserveAtLeast(long byteCount) {
-    if (byteCount > reusableByteCount) {
-      if (!budget.tryAcquireBytes(byteCount - reusableByteCount, Priority.REQUEST)) {
+    if (byteCount > windowByteCount) {
+      if (!budget.tryGrowWindowBytes(windowByteCount, byteCount, 0)) {
         return false;
       }
-      otherByteCount += byteCount - reusableByteCount;
-      reusableByteCount = byteCount;
+      windowByteCount = byteCount;
     }
     return true;
   }
 
-  /** As {@link #reserveAtLeast}, but waits until {@code freeByteCount} more would fit as well. */
+  /** As {@link #tryReserveAtLeast}, but waits until {@code freeByteCount} more would fit too. */
   public void reserveWithHeadroom(long byteCount, long freeByteCount) {
-    if (byteCount > reusableByteCount) {
-      reserveAtLeast(byteCount + freeByteCount);
-      budget.releaseBytes(freeByteCount);
-      otherByteCount -= freeByteCount;
-      reusableByteCount = byteCount;
+    if (byteCount > windowByteCount) {
+      budget.growWindowBytes(windowByteCount, byteCount, freeByteCount);
+      windowByteCount = byteCount;
     }
   }
 
@@ -102,6 +100,9 @@ public final class RequestMemory implements AutoCloseable {
   public void close() {
     if (downloadByteCount > 0) {
       budget.releaseDownloadBytes(user, downloadByteCount);
+    }
+    if (windowByteCount > 0) {
+      budget.releaseWindowBytes(windowByteCount);
     }
     if (otherByteCount > 0) {
       budget.releaseBytes(otherByteCount);

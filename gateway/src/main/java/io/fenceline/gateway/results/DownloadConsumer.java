@@ -57,7 +57,7 @@ final class DownloadConsumer implements WindowReader.WindowConsumer {
   @Override
   public void acceptWindow(ResultBlob blob, long window) throws IOException {
     // Only the windows of previews and of replaced blobs have no reservation yet.
-    memory.reserveAtLeast(estimateByteCount(blob, window));
+    memory.reserveWithHeadroom(estimateByteCount(blob, window), 0);
     writer.acceptWindow(blob, window);
   }
 

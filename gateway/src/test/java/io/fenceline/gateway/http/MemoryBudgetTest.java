@@ -48,6 +48,37 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void leavesMemoryToSmallDownloadsBesideLargeWindows() {
+    for (int index = 0; index < 10; index++) {
+      new RequestMemory(budget, "user" + index).tryReserveAtLeast(15 * MEGABYTE);
+    }
+
+    var small = new RequestMemory(budget, "alice");
+    small.reserveBytes(5 * MEGABYTE, Priority.DOWNLOAD);
+
+    assertThat(small.tryReserveAtLeast(MEGABYTE)).isTrue();
+    assertThat(budget.getUsedByteCount()).isEqualTo(36 * MEGABYTE);
+    assertThat(small.tryReserveAtLeast(10 * MEGABYTE)).isTrue();
+  }
+
+  @Test
+  void letsOnlyASoleLargeWindowExceedTheShareOfLargeWindows() {
+    var second = new RequestMemory(budget, "bob");
+    try (var first = new RequestMemory(budget, "alice")) {
+      assertThat(first.tryReserveAtLeast(MEGABYTE)).isTrue();
+      assertThat(first.tryReserveAtLeast(30 * MEGABYTE)).isTrue();
+      assertThat(first.tryReserveAtLeast(70 * MEGABYTE)).isTrue();
+      assertThat(second.tryReserveAtLeast(2 * MEGABYTE)).isFalse();
+    }
+
+    second.reserveWithHeadroom(70 * MEGABYTE, 5 * MEGABYTE);
+
+    assertThat(budget.getUsedByteCount()).isEqualTo(70 * MEGABYTE);
+    second.close();
+    assertThat(budget.getUsedByteCount()).isZero();
+  }
+
+  @Test
   void leavesMemoryToOtherUsersLargeSubscriptions() {
     for (int count = 0; count < 100; count++) {
       budget.getSubscriptionShare("alice").tryAcquireBytes(MEGABYTE, Priority.LIVE);
