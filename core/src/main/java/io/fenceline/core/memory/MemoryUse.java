@@ -23,7 +23,7 @@ public enum MemoryUse {
   SWEEP_PLANS(15),
   /** The Kafka clients of a gateway's sinks, with their buffers. */
   SINK_CLIENTS(30),
-  /** The compressors of the sinks' open transactions. */
+  /** The compressors of the sinks' open batches. */
   SINK_COMPRESSORS(10),
 
   // Caches. Each one has the limit, which shrinks while reservations need the heap.

@@ -5,7 +5,10 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.gateway.http.MemoryBudget;
 
-/** One session's reservations in the budgets that a gateway's sinks share. Not thread-safe. */
+/**
+ * One session's reservations in the budgets that a gateway's sinks share. They precede its first
+ * record, so a running sink never waits for memory that a stalled one holds. Not thread-safe.
+ */
 final class SinkMemory implements AutoCloseable {
   private static final MemoryBudget CLIENTS = MemoryBudget.createFor(MemoryUse.SINK_CLIENTS);
   private static final MemoryBudget COMPRESSORS =
@@ -20,9 +23,12 @@ final class SinkMemory implements AutoCloseable {
   private long clientByteCount;
   private long compressorByteCount;
 
+  /** Required compressors that did not fit their budget, and count as part of the clients. */
+  private long overflowByteCount;
+
   /** A producer keeps every buffer that it has used, up to {@code bufferByteCount}. */
   void reserveClients(long bufferByteCount) {
-    long byteCount = CLIENT_BYTE_COUNT + bufferByteCount;
+    long byteCount = CLIENT_BYTE_COUNT + bufferByteCount + overflowByteCount;
     if (!CLIENTS.tryAcquireBytes(byteCount, MemoryBudget.Priority.LIVE)) {
       throw new FencelineException(
           ErrorCode.OVERLOADED,
@@ -32,24 +38,21 @@ final class SinkMemory implements AutoCloseable {
     clientByteCount += byteCount;
   }
 
-  /** Waits briefly, unless it has the reservation since an earlier call. */
-  void reserveCompressors(long batchCount) {
-    if (compressorByteCount == 0) {
-      COMPRESSORS.acquireBytes(
-          batchCount * COMPRESSOR_BYTE_COUNT,
-          "The open transactions of other sinks hold the gateway's memory. If that lasts, check their brokers, or add gateways");
-      compressorByteCount = batchCount * COMPRESSOR_BYTE_COUNT;
+  /** Returns whether the producer may compress. Must precede {@link #reserveClients}. */
+  boolean tryReserveCompressors(long batchCount, boolean isRequired) {
+    long byteCount = batchCount * COMPRESSOR_BYTE_COUNT;
+    if (COMPRESSORS.tryAcquireBytes(byteCount, MemoryBudget.Priority.LIVE)) {
+      compressorByteCount = byteCount;
+      return true;
     }
-  }
-
-  void releaseCompressors() {
-    COMPRESSORS.releaseBytes(compressorByteCount);
-    compressorByteCount = 0;
+    overflowByteCount = isRequired ? byteCount : 0;
+    return isRequired;
   }
 
   @Override
   public void close() {
-    releaseCompressors();
+    COMPRESSORS.releaseBytes(compressorByteCount);
+    compressorByteCount = 0;
     CLIENTS.releaseBytes(clientByteCount);
     clientByteCount = 0;
   }

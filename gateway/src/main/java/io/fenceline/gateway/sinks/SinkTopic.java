@@ -47,10 +47,11 @@ final class SinkTopic implements AutoCloseable {
 
   private static final Map<String, String> DEFAULTS =
       Map.of(
-          ProducerConfig.MAX_BLOCK_MS_CONFIG, Long.toString(TIMEOUT.toMillis()),
-          ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
+          ProducerConfig.MAX_BLOCK_MS_CONFIG,
+          Long.toString(TIMEOUT.toMillis()),
           // A new transaction is refused until the previous one is complete.
-          ProducerConfig.RETRY_BACKOFF_MS_CONFIG, "5");
+          ProducerConfig.RETRY_BACKOFF_MS_CONFIG,
+          "5");
 
   private final TopicPartition cursorPartition;
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -58,7 +59,6 @@ final class SinkTopic implements AutoCloseable {
   private final SinkMemory memory = new SinkMemory();
   private final int partitionCount;
   private final long bufferByteCount;
-  private final long maxOpenBatchCount;
   private boolean hasTransaction;
 
   SinkTopic(KafkaSink sink) {
@@ -84,11 +84,15 @@ final class SinkTopic implements AutoCloseable {
               ProducerConfig.BATCH_SIZE_CONFIG,
               Math.clamp(
                   bufferByteCount / 2 / writtenCount, MIN_BATCH_BYTE_COUNT, MAX_BATCH_BYTE_COUNT));
-      maxOpenBatchCount =
+      long maxOpenBatchCount =
           Math.clamp(bufferByteCount / Math.max(1, batchByteCount), 1, writtenCount);
+      // A whole window or a batch of a custom size may fit the topic's limit only if compressed.
+      resolveCompression(
+          properties, maxOpenBatchCount, hasCustomSizes || sink.layout() == Layout.WINDOWS);
       producer =
           new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     } catch (RuntimeException e) {
+      memory.close();
       consumer.close(CloseOptions.timeout(Duration.ZERO));
       throw e;
     }
@@ -122,6 +126,15 @@ final class SinkTopic implements AutoCloseable {
     return (Long) ConfigDef.parseType(name, properties.get(name), ConfigDef.Type.LONG);
   }
 
+  /** Reserves the compressors. If they are optional and do not fit, turns compression off. */
+  private void resolveCompression(Properties properties, long batchCount, boolean isRequired) {
+    String type = properties.getProperty(ProducerConfig.COMPRESSION_TYPE_CONFIG);
+    if ((type == null || !type.strip().equals("none"))
+        && memory.tryReserveCompressors(batchCount, isRequired || type != null)) {
+      properties.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+    }
+  }
+
   /** Describes a failure by its first cause, with a remedy where there is one. */
   static FencelineException createError(KafkaSink sink, KafkaException failure) {
     Throwable cause = failure;
@@ -152,11 +165,6 @@ final class SinkTopic implements AutoCloseable {
   /** Must precede the first record. The reservation lasts until {@link #close}. */
   void reserveBuffers() {
     memory.reserveClients(bufferByteCount);
-  }
-
-  /** Must precede a window's records. The reservation lasts until their commit. */
-  void reserveTransaction() {
-    memory.reserveCompressors(maxOpenBatchCount);
   }
 
   /** Ends the open transaction of every earlier writer of the sink, and refuses its later ones. */
@@ -194,7 +202,6 @@ final class SinkTopic implements AutoCloseable {
         consumer.groupMetadata());
     producer.commitTransaction();
     hasTransaction = false;
-    memory.releaseCompressors();
   }
 
   private void beginTransaction() {

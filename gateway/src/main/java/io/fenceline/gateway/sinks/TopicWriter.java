@@ -92,7 +92,6 @@ final class TopicWriter implements WindowSubscriber {
             ? WindowJson.encodeWindow(rows, contentHash, source)
             : WindowJson.encodeRows(rows);
     encodedSizeListener.accept(json.length);
-    topic.reserveTransaction();
     isInsideWindow = true;
     if (isOneRecord) {
       topic.sendRecord(new ProducerRecord<>(sink.topic(), 0, sink.name().getBytes(UTF_8), json));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.results.SinkApi.SinkStatus;
 import io.fenceline.client.results.SinkApi.State;
+import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,13 +30,7 @@ class KafkaSinkHeapIT {
       throws IOException {
     try (var broker = new KafkaBroker(brokerDirectory);
         var topics = new SinkTopics(broker.getAddress());
-        TestCluster cluster =
-            SinkFixture.createCluster(1)
-                .extraOptions(node ->
-                    node.role() == NodeRole.GATEWAY
-                        ? new ExtraOptions(List.of("-Xmx256m"), List.of())
-                        : ExtraOptions.NONE)
-                .start()) {
+        TestCluster cluster = startCluster()) {
       var sinks = new SinkFixture(cluster, topics);
       var client = cluster.getClient();
       topics.createTopic("wide", 64);
@@ -58,6 +55,57 @@ class KafkaSinkHeapIT {
               .collect(Collectors.groupingBy(ConsumerRecord::key, Collectors.counting()));
       assertThat(countsByKey.values()).containsOnly((long) SINK_COUNT);
     }
+  }
+
+  @Test
+  void writesToAHealthyTopicWhileOtherSinksStall(@TempDir Path brokerDirectory) throws IOException {
+    try (var broker = new KafkaBroker(brokerDirectory);
+        var topics = new SinkTopics(broker.getAddress());
+        TestCluster cluster = startCluster()) {
+      var sinks = new SinkFixture(cluster, topics);
+      List<String> stalledTopics = List.of("stalled1", "stalled2", "stalled3");
+      // The first three partitions stay online, and show that a transaction is open.
+      Map<Integer, List<Integer>> replicas =
+          IntStream.range(0, 64)
+              .boxed()
+              .collect(Collectors.toMap(index -> index, index -> List.of(index < 3 ? 1 : 2)));
+      topics.createTopic("healthy", 64);
+      try (var _ = broker.startBroker(2)) {
+        List<NewTopic> newTopics =
+            stalledTopics.stream().map(name -> new NewTopic(name, replicas)).toList();
+        Futures.await(topics.admin().createTopics(newTopics).all());
+      }
+      sinks.importDays("wide", 300, 1);
+      String runId = sinks.runFlow("wide", 1, 0, 1).runId();
+      Path properties =
+          cluster.writeFile(
+              "stalled.properties",
+              "max.block.ms=300000\ndelivery.timeout.ms=300000\ntransaction.timeout.ms=300000");
+      for (String topic : stalledTopics) {
+        cluster
+            .getClient()
+            .addSink(sinks.createSink(runId, topic).withPropertiesFile(properties.toString()));
+        Recordings.waitUntil(() -> topics.hasOpenTransaction(topic));
+      }
+
+      cluster.getClient().addSink(sinks.createSink(runId, "healthy"));
+
+      Recordings.waitUntil(() -> {
+        SinkStatus status = sinks.getStatus("healthy");
+        assertThat(status.error()).isNull();
+        return hasEnded(status);
+      });
+      assertThat(topics.readRecords("healthy")).isNotEmpty();
+    }
+  }
+
+  private static TestCluster startCluster() {
+    return SinkFixture.createCluster(1)
+        .extraOptions(node ->
+            node.role() == NodeRole.GATEWAY
+                ? new ExtraOptions(List.of("-Xmx256m"), List.of())
+                : ExtraOptions.NONE)
+        .start();
   }
 
   private static boolean hasEnded(SinkStatus status) {
