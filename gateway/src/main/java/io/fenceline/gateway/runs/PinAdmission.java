@@ -61,9 +61,8 @@ public final class PinAdmission {
 
   /** Admits the evicted windows that {@code spec} keeps for longer than a read would. */
   void admitRerun(RunSpec spec, String user) {
-    boolean isPinning = spec.retentionNanos() == null;
     admitWindows(
-        spec.flow().flowId(), spec.windows(), isPinning ? user : null, isPinning ? null : spec);
+        spec.flow().flowId(), spec.windows(), user, spec.retentionNanos() == null ? null : spec);
   }
 
   /**

@@ -164,6 +164,21 @@ class ByteQuotaIT {
   }
 
   @Test
+  void admitsARetainedRerunDespiteThePublishersQuota() {
+    Path publisher = addUser("publisher", 120_000);
+    Path user = addUser("repeater", 120_000);
+    publishAndEvict(publisher, "first", 51);
+    runCliAs(publisher, "run", writeFlow("second", 52)).requireOutput();
+    long publisherByteCount = getResultBytes(publisher);
+
+    String runId = runCliAs(user, "run", writeFlow("first", 51), "--retain=1h").requireOutput();
+    runCliAs(user, "results", "get", runId).requireOutput();
+
+    assertThat(getResultBytes(publisher)).isEqualTo(publisherByteCount);
+    assertThat(getResultBytes(user)).isBetween(60_000L, 120_000L);
+  }
+
+  @Test
   void chargesEvictedRowsToTheUserWhoseFlowKeepsThem() {
     Path owner = addUser("bob", 120_000);
     Path reader = addUser("carol", 120_000);
