@@ -44,7 +44,7 @@ Three testers, all models, raised one quantity at a time at e7443157, with kills
 |---|---|---|
 | small runs of 40 users | 65 a second | With 3,000 clients, submissions [waited a minute](bugs/bug-submissions-starve-gateway.md) and the rate dipped to 9. It drained in 27 s |
 | runs over 3,000 keys; previews; sweep members; pipeline runs | 12; 11; 80; 120 a second | They waited for up to 90 s. The pipelines had no faults |
-| workers | none up to 12 | With 22, [spares all start at a failover](bugs/bug-spares-all-start-at-failover.md) |
+| workers | none up to 12 | With 24, [spares all start at a failover](bugs/bug-spares-all-start-at-failover.md) |
 | one flow name | 50 clients | They [overtook each other](bugs/bug-overtaken-submissions-starve.md) |
 | waiting runs | 75,000, or 16,000 of 20 kB | `QUOTA_EXCEEDED`, but a [full shard stalled](bugs/bug-full-shard-stalls-coordinators.md). The scheduler's coordinator held 795 MB of its 1 GB |
 | submissions at `max_active_runs` | 1,600 clients | [Coordinators exited](bugs/bug-refused-submissions-kill-coordinator.md) |
