@@ -75,8 +75,8 @@ def test_restarts_and_recomputes_a_definition_whose_feed_has_lagged(
 
 
 def test_refuses_an_unmarked_lag_of_late_imports_after_a_marked_one(client):
-    flow = "input filings as p\nbar 1d\noutput x = diff({mark}(latest(p.close, 5d)), 1)\n"
-    import_days(client, "filings", range(1, 11), "30h")
+    flow = "input late_filings as p\nbar 1d\noutput x = diff({mark}(latest(p.close, 5d)), 1)\n"
+    import_days(client, "late_filings", range(1, 11), "30h")
     marked = client.run_flow(flow.format(mark="restated"))
 
     with pytest.raises(fenceline.CompileError, match="can look ahead"):
