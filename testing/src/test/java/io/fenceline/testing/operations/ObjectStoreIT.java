@@ -74,7 +74,9 @@ class ObjectStoreIT {
 
       List<String> lastWindows = listRows(cluster, runId, "--from=2024-01-01T04:58Z");
       assertThat(lastWindows).hasSize(2_000).allMatch(results::contains);
-      assertThat(tier.sumStoreMetric("object_store_read_bytes")).isBetween(16_000L, 100_000L);
+      // Of 2.4 MB. The size of the last blob depends on timing, and one under 256 KiB is read
+      // whole.
+      assertThat(tier.sumStoreMetric("object_store_read_bytes")).isBetween(16_000L, 300_000L);
       assertThat(listRows(cluster, runId, "--key=K7")).hasSize(301).allMatch(results::contains);
       assertThat(cluster.runCli("results", "get", runId).requireOutput()).isEqualTo(results);
       assertThat(cluster.runCli("cluster", "status").requireOutput())
