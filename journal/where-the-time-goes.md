@@ -214,6 +214,33 @@ The host spent 41 to 51% of its time in user code, 5% in the kernel and 1 to 2% 
 **Why the last were last, and what stands in the way.** The slowest runs wait half as long for cores as before. What remains is the disk: in seed 701, `fsync`, dispatch and commit were two thirds of the slowest
 runs' wait. Three copies share that disk, so fewer bytes or a second device is the next step. A typical run is still 4 to 5 times its limit. The 7.2 s risk run and the 12.4 s recovery of seed 703 were not traced.
 
+## 02e5d17d and fa0e946a: after the fixes of 0.7.0
+
+02e5d17d ran without checks and with at most 0.5% of steal. [Its old side](spare-core-slices.md#the-whole-desk) had steal in two of three trials. The limits are those of the first table.
+
+| 02e5d17d | seed 851 | 852 | 853 |
+|---|---|---|---|
+| interactive p50; p99, s, against 0.04; 0.10 | 0.19; 1.50 | 0.19; 0.69 | 0.17; 0.68 |
+| middle half, ms: evaluation; download; submission; cores; fsync | 60; 30; 27; 33; 22 | 68; 33; 28; 24; 12 | 60; 30; 26; 19; 13 |
+| slowest 5%, ms: the whole wait | 1,180 | 624 | 603 |
+| its evaluation; download; cores; fsync | 98; 44; 62; 804 | 207; 61; 141; 25 | 124; 52; 72; 240 |
+| the host, %: user; kernel; waiting for the disk; idle | 50; 6; 3; 42 | 57; 6; 1; 36 | 46; 5; 2; 48 |
+
+The pooled p99 is 1.13 s, and its five slowest runs were all in seed 851. The three slowest were due within one second, in the burst, and waited 1.1 to 1.4 s for `fsync`.
+
+One trial of e7443157 on a faster machine, with a profiler and unfinished checks, had a p50 of 0.10 s and a p99 of 0.33 s. Its tasks had ended after 0.07, 0.08 and 0.08 s (half, 90%, the last), and the host was 61% idle. **So the machine moves the p99 more than any change here did.**
+
+fa0e946a then alternated with release 0.6.0, with checks. Every trial had 12 to 29% of steal, so they compare nothing. Each cell has 0.6.0 first. Its second trial was ended after 380 s without a report.
+
+| seed | steal, % | interactive p50, s | p99 | unread, of 414 | checks passed | the new commit's interactive tasks: half; 90%; the last, s |
+|---|---|---|---|---|---|---|
+| 871 | 15; 29 | 1.9; 1.6 | 30; 8.1 | 16; 34 | 9 of 9; 9 of 9 | 1.8; 2.0; 2.0 |
+| 872 | unknown; 12 | none; 0.49 | none; 3.5 | unknown; 0 | none; 12 of 12 | 0.48; 0.53; 0.53 |
+| 873 | 28; 20 | 1.6; 0.64 | 6.4; 2.2 | 11; 8 | 9 of 9; 10 of 10 | 0.55; 0.62; 0.62 |
+
+**What stands in the way of 0.5 s.** The slowest 5% have two causes, which alternate between trials. Three copies write 320 MB/s to one disk whose slow mode takes 500, and the burst adds to that: `fsync` is then 240 to 800 ms. Otherwise the largest runs evaluate for 120 to 210 ms,
+which [equal bits limit](spare-core-slices.md#changes-to-the-evaluator), and wait 70 to 140 ms for cores. Nothing reduced the bytes of a result. At twice the rate [the disk is busy](knees.md#the-whole-desk-on-32-vcpus) for 88% of the time, and the p99 is 1.2 s.
+
 ## With a third of the CPU time stolen
 
 One trial of 10809c04 with seed 301 ran on a machine whose steal was 35%. Interactive runs took 0.64 s at p50 and 2.1 s at p99, and
